@@ -12,18 +12,22 @@ Found by a model-run test of a source that changes between 5 and 60 frames a sec
 ## The fix
 
 Order counts say how many B-frames are yet to come. No segment ends early, and no picture is held ahead of time, while any are. Below 5 a second, one with sound never ends early.
-The segmenter runs the cap's own bucket over the display times, with those B-frames, and ends the segment before the run that could overflow it. A header waits while the rate is in doubt, and states the rate of frames in hand that the cap would thin.
+The segmenter ran the cap's own bucket over the display times, with a guess at those B-frames, and ended the segment before the run that could overflow it. A header waits while the rate is in doubt, and states the rate of frames in hand that the cap would thin.
 
 The first version cut where the next frame was due at the old rate, which could be 200 ms late. The frames before that time could then not be cut among.
 
-## What is left
+## The second fix
 
-Under the cap, a run of 8 frames or more can be too fast in part, and last just as long as a steady one. It then loses a frame. So can a segment whose rate rises before its first sound has come, since it is not ended without any.
+Guessing where the B-frames would fall left two cases. A run of 8 frames or more can be too fast in part, and last just as long as a steady one. And a segment was not ended before its first sound had come. Each lost a frame or two.
+
+The guess is gone. Each frame is put through the bucket as it comes, with the times that are known. If a B-frame overflows it, the segment ends among the B-frames, at the last decoding time: no later frame has been promised to it.
+A header within the cap waits for the segment's first sound, so the segment can end at any moment.
+Holding each run back until it is whole was the other way. It would have delayed every segment of a stream with four B-frames or more.
 
 ## Tests
 
-`TestNoFrameIsLostOrMisplacedAsTheRateChanges` and `TestMotionAfterASlideShowKeepsItsTimes`, in `internal/ingest/segmenter`. The first of what is left has `TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap`, marked as failing.
+`TestNoFrameIsLostOrMisplacedAsTheRateChanges`, `TestMotionAfterASlideShowKeepsItsTimes`, `TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap` and `TestBurstsOfFastFramesLoseNoneToTheCapWhereverTheSoundIs`, in `internal/ingest/segmenter`.
 
 ## Cost
 
-A rise makes a short segment more often. Below 20 frames a second, a segment starts to leave only once it has sound.
+A rise makes a short segment more often. At 30 frames a second or fewer, a segment starts to leave only once it has sound, which is within one message of it.

@@ -88,7 +88,7 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 		if v.anyShown() && s.expectsAudio() && p.first-s.start > validate.LongestStill {
 			return nil // It will need the last picture, if audio comes.
 		}
-		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() || s.rateInDoubt() {
+		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() || s.rateInDoubt(p.first) {
 			return nil
 		}
 		s.openSegment(p.preRoll, true, s.expectsAudio(), s.target)

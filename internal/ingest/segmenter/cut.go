@@ -37,20 +37,22 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 	// Frames that follow an open GOP's keyframe, but are shown before it, need the whole GOP before.
 	// After them, the next source can start at this keyframe.
 	leads := f.key && here < f.pts
+	cut := func() error { return s.cut(here, here) }
 	switch fits := next-s.start <= maxLength; {
 	case s.cutEarly:
 		s.aim(f, here, leads)
 		return nil
 	case v.unshown() == 0, here < s.start+ms:
 		return nil
-	case s.surges(f, here):
+	case s.surges(f):
+		cut = func() error { return s.cutForSurge(here) }
 	case s.endsSoon(f.pts, v.step()):
 		return nil
 	case here >= s.target, !fits && here-s.start >= minLocked:
 	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}
-	if err := s.cut(here, here); err != nil {
+	if err := cut(); err != nil {
 		return err
 	}
 	s.aim(f, here, leads)

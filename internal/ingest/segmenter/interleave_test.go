@@ -150,6 +150,20 @@ func TestAKeyframeThatComesLateInANewSizeKeepsTheFramesAfterIt(t *testing.T) {
 	}
 }
 
+func TestSoundThatHasBeenLateBeforeIsAwaitedThoughItWasMutedSince(t *testing.T) {
+	inputs := lateFrom(encoder{step: 3000, frames: 900, gop: 60, audio: true}, mpegts.AAC, 7*second, 4*second)
+	inputs = slices.DeleteFunc(inputs, func(in input) bool { return in.codec == mpegts.AAC && in.sent >= 13*second && in.sent < 14*second })
+	for i, in := range inputs {
+		if in.codec == mpegts.AAC && in.sent >= 18*second && in.sent < 22*second {
+			inputs[i].sent = 22 * second
+		}
+	}
+	_, sounds := cutDeclared(t, inSendingOrder(inputs), always).played()
+	for n := 14 * second / audioStep; n+1 < 30*second/audioStep; n++ {
+		require.Len(t, sounds[n+1], 1, "the sound at %d ms", n*audioStep/milli)
+	}
+}
+
 func TestATracksFirstLongLatenessLosesNoFrame(t *testing.T) {
 	if knownbug.Fails(t, "sound was lost") {
 		return

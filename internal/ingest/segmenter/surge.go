@@ -15,36 +15,55 @@ const (
 	surgeFrames, surgeRate = 4, 33
 	// usualCap is the cap of the default ladder, and usualTop the rate to which a source most often rises.
 	usualCap, usualTop = 30, 60
-	// Video below slowRate, in frames for 1,000 s, is mostly from a screen, whose rate may rise at any moment.
-	slowRate = 20_000
 )
 
 func withinCap(rate uint32) bool {
 	return (&proof.Profile{MaxFrameRate: usualCap}).FrameStep(rate) == 1
 }
 
-// surges reports whether the video is becoming faster than the open segment's header says, so that the segment should end here, before f.
-// It is not left without audio.
-func (s *Segmenter) surges(f *videoFrame, here ticks) bool {
-	if s.open == nil || s.open.frameRate == 0 || s.open.hasAudio && s.audio.before(here) == 0 {
+// surges reports whether the video is becoming faster than the open segment's header says, so that the segment should end before f.
+func (s *Segmenter) surges(f *videoFrame) bool {
+	if s.open == nil || s.open.frameRate == 0 || s.open.hasAudio && len(s.audio.frames) == 0 {
 		return false
 	}
-	return s.video.outruns(s.open.frameRate) || withinCap(s.open.frameRate) && s.video.mayCrowd(f)
+	return f.pts > s.video.top && s.video.outruns(s.open.frameRate) || withinCap(s.open.frameRate) && s.video.crowds(f)
+}
+
+// cutForSurge ends the segment at a time, and does not leave it without audio.
+func (s *Segmenter) cutForSurge(end ticks) error {
+	if a := &s.audio; len(a.frames) > 0 {
+		return s.cut(end, max(end, a.frames[0].pts+1))
+	}
+	return s.cut(end, end)
+}
+
+// cutAmongBFrames ends the segment if a B-frame shows a surge. The frames that are shown after the last decoding time have not been promised to it.
+func (s *Segmenter) cutAmongBFrames(f *videoFrame) error {
+	if !s.surges(f) {
+		return nil
+	}
+	sure := s.video.plan(max(s.video.last+1, s.open.floor))
+	if end := max(sure.shown+1, s.open.floor, s.start+ms); end <= f.pts {
+		return s.cutForSurge(end)
+	}
+	return nil
 }
 
 // rateInDoubt reports whether a header should wait for more frames, since it might prove wrong before its segment could end.
-func (s *Segmenter) rateInDoubt() bool {
+func (s *Segmenter) rateInDoubt(first ticks) bool {
 	v := &s.video
-	switch rate := v.declaredRate(); {
-	case !withinCap(rate):
+	switch {
+	case !withinCap(v.declaredRate()):
 		return false
-	case v.top < s.start-bunched, rate < slowRate && s.expectsAudio() && s.audio.before(s.target) == 0:
+	case v.top < s.start-bunched, s.expectsAudio() && s.audio.before(s.target) == 0:
 		return true
+	case v.awaits() > 0 && first > v.last+1 && first-v.shown >= v.step()*3/2:
+		return true // B-frames may come before its first picture, and it could not end among those.
 	}
 	var room [128]ticks
 	times := v.unshownTimes(append(room[:0], v.shown))
 	latest := (v.top - times[len(times)-2]) / ticks(v.awaits()+1)
-	return v.top-s.start < slack && latest >= bunched && latest < second/surgeRate || v.awaits() > 0 && v.mayCrowd(nil)
+	return v.top-s.start < slack && latest >= bunched && latest < second/surgeRate
 }
 
 // declaredRate is the nominal rate, or that of the frames in hand if the cap would drop some of them.
@@ -59,34 +78,10 @@ func (v *videoTrack) declaredRate() uint32 {
 	return rate
 }
 
-// mayCrowd reports whether the cap could drop one of the unshown frames, with f if that is set, and with the B-frames that are awaited.
-func (v *videoTrack) mayCrowd(f *videoFrame) bool {
+// crowds reports whether the cap would drop one of the unshown frames, with f among them.
+func (v *videoTrack) crowds(f *videoFrame) bool {
 	var room [128]ticks
-	times, awaits := v.unshownTimes(room[:0]), v.awaits()
-	if f != nil {
-		times, awaits = append(times, f.pts), f.awaits
-	}
-	if awaits == 0 || len(times) == 0 {
-		return crowding(times) > 0
-	}
-	if len(times) == 1 {
-		times = slices.Insert(times, 0, v.shown)
-	}
-	// Where the rate changes among them, the B-frames may come close together anywhere in the space that is left for them.
-	last, latest := len(times)-1, v.step()
-	if last > 1 {
-		latest = times[last-1] - times[last-2]
-	}
-	from := times[last-1]
-	step := (times[last] - from) / ticks(awaits+1)
-	if apart(step, latest) > max(step, latest)/8 {
-		step = min(step, latest, second/usualTop)
-	}
-	times = times[:last]
-	for i := range ticks(awaits) {
-		times = append(times, from+(i+1)*step)
-	}
-	return crowding(append(times, from+ticks(awaits+1)*step)) > 0
+	return crowding(v.unshownTimes(append(room[:0], f.pts))) > 0
 }
 
 // crowding returns the mean interval of the first frames that come too fast for the cap, or 0 if none do. Frames that are bunched have no rate.

@@ -1,14 +1,12 @@
 package segmenter_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -74,17 +72,12 @@ func TestNoFrameIsLostOrMisplacedAsTheRateChanges(t *testing.T) {
 			require.Equal(t, []showing{{0, mpegts.Time(times[n])}}, showings, "picture %d", n)
 		}
 		for _, seg := range v.segments {
-			if !strings.HasSuffix(film.name, "bframes=7") { // The next test has those.
-				seg.requireWholeUnderCap(t)
-			}
+			seg.requireWholeUnderCap(t)
 		}
 	})
 }
 
 func TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap(t *testing.T) {
-	if knownbug.Fails(t, "the cap dropped a frame") {
-		return
-	}
 	film := shoot(t, 24, x264+"keyint=170:bframes=7")
 	times := []int64{filmStart}
 	for n := 1; n < len(film.frames); n++ {
@@ -99,6 +92,41 @@ func TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap(t *testing.T) {
 	for _, seg := range cutLive(t, film.atTimes(times), always).segments {
 		seg.requireWholeUnderCap(t)
 	}
+}
+
+func TestBurstsOfFastFramesLoseNoneToTheCapWhereverTheSoundIs(t *testing.T) {
+	t.Parallel()
+	all := append(films(t), shoot(t, 30, x264+"keyint=100:bframes=16"))
+	rapid.Check(t, func(t *rapid.T) {
+		film, usual := rapid.SampledFrom(all).Draw(t, "film"), second/rapid.SampledFrom([]int64{15, 24, 30}).Draw(t, "rate")
+		times := []int64{filmStart}
+		add := func(frames int, step int64) {
+			for range frames {
+				times = append(times, times[len(times)-1]+step)
+			}
+		}
+		for len(times) < len(film.frames) {
+			add(rapid.IntRange(20, 70).Draw(t, "steady frames"), usual)
+			fast, step := rapid.IntRange(3, 20).Draw(t, "fast frames"), second/rapid.SampledFrom([]int64{60, 100, 200}).Draw(t, "fast rate")
+			if rapid.Bool().Draw(t, "as long as steady ones") {
+				add(1, usual+int64(min(fast, 7))*(usual-step))
+			}
+			add(fast, step)
+		}
+		inputs := film.atTimes(times[:len(film.frames)])
+		frames, bundle := len(inputs), rapid.SampledFrom([]int{1, 16, 40}).Draw(t, "sounds in a message")
+		for n, end := 0, inputs[frames-1].sent; filmStart+int64(n)*audioStep < end; n += bundle {
+			inputs = append(inputs, message(n, bundle, 0))
+		}
+		v := cutDeclared(t, inSendingOrder(inputs), always)
+		pictures, _ := v.played()
+		for n := range frames {
+			require.Equal(t, []showing{{0, mpegts.Time(times[n])}}, pictures[n], "picture %d", n)
+		}
+		for _, seg := range v.segments {
+			seg.requireWholeUnderCap(t)
+		}
+	})
 }
 
 // requireWholeUnderCap demands that a segment whose header is within the default cap loses no frame to it.

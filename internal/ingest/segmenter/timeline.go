@@ -74,6 +74,8 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		v.unsteady = v.unsteady || s.cutEarly && f.pts <= v.shown
 		if v.order(&f); f.pts > v.top {
 			err = s.cutBefore(&f)
+		} else {
+			err = s.cutAmongBFrames(&f)
 		}
 	}
 	if err == nil && v.unshown() == 0 {
