@@ -1,12 +1,21 @@
-# Some sound sources convict nobody
+# Some sound sources convicted nobody
 
 **Found by** a model's reading of [the search for holes](undefined-pixels.md).
 
-**How it shows.** A colour source with a pixel of Y = U = V = 0 is taken for damaged, so a cheat keeps its bond on it. The same goes for colour tags that change within a segment, and for grey or RGB with true black in an open group.
+**How it showed.** A colour source with a pixel of Y = U = V = 0 was taken for damaged, so a cheat kept its bond on it.
 
-**Cause.** A referee convicts only where it has shown that honest runs cannot differ. A hole in a picture shows as zero, and the search cannot always tell that from a sound zero.
+**Cause.** A referee convicts only where it has shown that honest runs cannot differ. A hole in a picture shows as zero, and in colour the search took every zero for a hole.
 
-**Why it stays.** For grey and RGB, a second decode into dyed buffers tells them apart, and the same might serve for colour. It was not tried. Dyeing depends on how each version of ffmpeg reuses its buffers, took four tries to get right, and a mistake convicts honest workers.
-A cheat cannot choose such a source, and once a referee has met one, every job of that channel is checked for a minute. A source with real damage can never convict.
+**Fix.** Any source with zeros is decoded again into dyed buffers, as grey and RGB already were. A sound zero stays zero, and a hole takes the dye. The recipe did not change.
+A mistake here would convict honest workers, so holes were put where the picture is zero anyway, and only dye can show them: in 15 formats, in each frame of a source, and in each frame of an open group of HEVC.
+All were found, on ffmpeg 5.1.9 and 9.0.2.
 
-**Test.** `TestASoundSourceWithPixelsOfZeroIsNotInDoubt`, in `internal/worker/engine`, is marked as expected to fail.
+**What is left.** Two kinds of sound source still convict nobody. Once a referee has met one, every job of that channel is checked for a minute.
+
+- H.264 with zeros that begins at an open group's keyframe. Dyeing repeats the source, and the decoder drops the repeats, since their order counts go back. The search waited 30 s for them and failed, which kept the dispute open.
+  It now says at once that the source is in doubt. Rewriting each repeat's order counts might serve, and was not tried.
+- On ffmpeg 9, but not 5.1, a source whose colour matrix or range changes inside a segment. Gateways and `tombola publish` cut there, so only another publisher can sign one.
+
+**Tests.** `TestASoundSourceWithPixelsOfZeroIsNotInDoubt` and `TestAHoleInAnyFrameOfZerosIsInDoubt`, in `internal/worker/engine`. `TestASoundOpenGroupOfH264WithPixelsOfZeroIsNotInDoubt` is marked as expected to fail.
+
+**Cost.** A dispute over a colour source with zeros takes one more decode, of about twice the source and 100 frames.

@@ -16,7 +16,7 @@ A lack of memory did the same. At the engine's own limit of 1 GiB, a worker's la
 | Count macroblocks in Go | A slice's header says where it begins, and only its entropy decoder where it ends |
 | Make the worker's decoder wipe each buffer | ffmpeg has no flag for it, and a filter can write in place only once the decoder has let go |
 | Wipe buffers after a short delay, so that memory is bounded | A long-term reference comes back unwiped, and a sender chooses those |
-| **Zero in all of Y, U and V at one pixel** | No colour is that. It leaves grey and RGB, where it is black |
+| **Zero in all of Y, U and V at one pixel** | No true colour is that, but a sender can code it. In grey and RGB it is black |
 | **For those, decode again into dyed buffers, and compare** | Exact: black stays black, and a hole takes the dye |
 | **Also compare a run that reuses no buffer with one that does, on a heap that glibc fills** | It catches what sampling would miss, for one more decode |
 | **Demand one picture for each frame** | A picture that is never shown can have a hole, and others can be predicted from it |
@@ -36,8 +36,7 @@ CABAC, CAVLC, MBAFF and RGB H.264, and colour and grey HEVC. Each ran whole and 
 
 A search of 720p30 took 0.6 to 0.9 s on a busy machine. It starts with the referee's runs when the claims differ.
 
-What still convicts nobody: a source with real damage; one that decodes to more than half of the referee's memory, or 16 GiB; one with pixels of Y = U = V = 0; one whose colour tags change inside a segment;
-and grey or RGB with true black that cannot be decoded twice in a row, such as RGB H.264 from an open group.
+What still convicts nobody: a source with real damage; one that decodes to more than half of the referee's memory, or 16 GiB; and [two kinds of sound source](sound-sources-convict-nobody.md).
 
 ## Pictures that are never shown
 

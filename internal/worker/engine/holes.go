@@ -158,15 +158,25 @@ func (s *search) run(ctx context.Context) error {
 		return damage("its pictures depend on what the decoder's memory last held")
 	case !zeros:
 		return nil
-	case !s.recipe.isRGB() && s.recipe.coding.Chroma > 0:
-		return damage("part of a picture is never decoded") // No colour has zero in all of Y, U and V.
 	}
-	// In grey or RGB, zero is also black.
+	if s.beginsInOpenGroup() {
+		return damage("part of a picture may never be decoded")
+	}
+	// A sound picture may have zeros too. In grey or RGB, that is black.
 	dyed, err := s.inDyedBuffers(ctx)
 	if err == nil && !slices.Equal(fresh, dyed) {
 		return damage("part of a picture is never decoded")
 	}
 	return err
+}
+
+// beginsInOpenGroup reports whether the source is H.264 that does not begin afresh. A decoder drops its pictures when they come a second time, so no buffer can be dyed.
+func (s *search) beginsInOpenGroup() bool {
+	if s.track.Codec != mpegts.H264 {
+		return false
+	}
+	first, err := new(h26x.Sequence).Complete(h26x.H264, s.frames[0].Data)
+	return err != nil || !first.IDR
 }
 
 // inFreshBuffers returns each picture's hash, and whether any has a pixel that is zero in every plane.
@@ -175,7 +185,7 @@ func (s search) inFreshBuffers(ctx context.Context) (hashes []string, zeros bool
 	matrix, format, pixelBytes := "bt709", "yuyv422", 4
 	if s.recipe.isRGB() {
 		matrix, format, pixelBytes = "gbr", "rgb24", 3
-	} else if s.recipe.coding.Chroma == 0 && s.track.Codec == mpegts.HEVC {
+	} else if s.onePlane() {
 		format, pixelBytes = "gray", 1
 	}
 	sample := []string{holdFilter, numberFilter, fmt.Sprintf(sampleFilter, matrix, format)}
@@ -196,6 +206,9 @@ func (s search) inFreshBuffers(ctx context.Context) (hashes []string, zeros bool
 	return hashes, zeros, err
 }
 
+// onePlane reports whether the pictures have no planes for colour. An H.264 decoder gives grey pictures those too.
+func (s *search) onePlane() bool { return s.recipe.coding.Chroma == 0 && s.track.Codec == mpegts.HEVC }
+
 func (s search) inReusedBuffers(ctx context.Context) ([]string, error) {
 	s.tunables = dirtyHeap
 	return s.decode(ctx, nil, nil, func(input *os.File, _ io.Reader) error {
@@ -207,7 +220,7 @@ func (s search) inReusedBuffers(ctx context.Context) ([]string, error) {
 // inDyedBuffers first has the source decoded into more buffers than it needs, and those dyed and handed back.
 func (s *search) inDyedBuffers(ctx context.Context) ([]string, error) {
 	frames, dotBytes := slices.Clone(s.frames), int(s.recipe.coding.Depth+7)/8
-	if s.recipe.isRGB() {
+	if !s.onePlane() {
 		dotBytes *= 3
 	}
 	if s.track.Codec == mpegts.HEVC {
@@ -225,7 +238,7 @@ func (s *search) inDyedBuffers(ctx context.Context) ([]string, error) {
 		order[i] = strconv.Itoa(i)
 	}
 	// Unlike holdFilter, shuffleframes lets go as soon as it is full. Those after it must pass on a burst, which scale and setpts do not.
-	dye := []string{fmt.Sprint("trim=end_frame=", dyed), numberFilter, "shuffleframes=" + strings.Join(order, "|"), dyeFilter, "crop=1:1"}
+	dye := []string{fmt.Sprint("trim=end_frame=", dyed), numberFilter, "shuffleframes=" + strings.Join(order, "|"), dyeFilter, "crop=1:1:exact=1"}
 	hashes, err := s.decode(ctx, hashed, dye, func(input *os.File, dots io.Reader) error {
 		s.write(input, slices.Concat(frames, slices.Repeat(spacer, 4)))
 		_, err := io.CopyN(io.Discard, dots, int64(dyed*dotBytes))

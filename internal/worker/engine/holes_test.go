@@ -2,8 +2,11 @@ package engine
 
 import (
 	"bytes"
+	"fmt"
 	"math/bits"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,8 +23,18 @@ func doubtOf(t *testing.T, codec mpegts.Codec, video []mpegts.Frame) error {
 
 // Each picture fades from black, which in grey and RGB looks like a hole. Its lowest third stays black.
 func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
+	requireOnlyHolesInDoubt(t, "")
+}
+
+// The lowest third of each picture is zero in every plane, as a hole is.
+func TestASoundSourceWithPixelsOfZeroIsNotInDoubt(t *testing.T) {
+	const zero = "if(lt(Y,H*0.6),p(X,Y),0)"
+	requireOnlyHolesInDoubt(t, ",format=%s,geq='"+zero+"':'"+zero+"':'"+zero+"'")
+}
+
+func requireOnlyHolesInDoubt(t *testing.T, filters string) {
 	const (
-		picture    = "-f lavfi -i testsrc2=s=192x122:r=30,fade=in:2:6,pad=192:188 -frames 20 -threads 1 "
+		picture    = "-f lavfi -i testsrc2=s=192x122:r=30,fade=in:2:6,pad=192:188%s -frames 20 -threads 1 "
 		x264, x265 = " -x264-params slices=3:keyint=10", " -c:v libx265 -preset ultrafast -x265-params log-level=none:slices=3:keyint=10:bframes=2:b-adapt=0:scenecut=0:repeat-headers=1"
 	)
 	for name, options := range map[string]string{
@@ -32,6 +45,9 @@ func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
 		"H.264 in 10-bit 4:2:2": "-pix_fmt yuv422p10le -c:v libx264" + x264,
 		"H.264, interlaced":     "-flags +ildct+ilme -c:v libx264" + x264,
 		"H.264 in open groups":  "-c:v libx264" + x264 + ":open-gop=1:b-adapt=0:scenecut=0",
+		"H.264 in 4:4:4":        "-pix_fmt yuv444p -c:v libx264" + x264,
+		"HEVC in 10 bits":       "-pix_fmt yuv420p10le" + x265,
+		"HEVC in 12-bit 4:2:2":  "-pix_fmt yuv422p12le" + x265,
 		"HEVC":                  x265,
 		"HEVC in full range":    "-pix_fmt yuvj420p" + x265,
 		"HEVC in grey":          "-pix_fmt gray" + x265,
@@ -40,13 +56,15 @@ func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			track := scan(t, command(t, nil, picture+options+" -f mpegts -")).Video
+			format := "yuv420p"
+			if named := regexp.MustCompile(`-pix_fmt (yuv\w+)`).FindStringSubmatch(options); named != nil {
+				format = named[1]
+			}
+			track := scan(t, command(t, nil, fmt.Sprintf(picture, strings.Replace(filters, "%s", format, 1))+options+" -f mpegts -")).Video
 			require.NoError(t, doubtOf(t, track.Codec, track.Frames()))
-
-			later := track.Frames()
-			later = later[1+slices.IndexFunc(later[1:], func(f mpegts.Frame) bool { return f.Key }):]
-			first := later[0].PTS
-			require.NoError(t, doubtOf(t, track.Codec, slices.DeleteFunc(later, func(f mpegts.Frame) bool { return f.PTS < first })), "from its second keyframe")
+			if filters == "" || !strings.Contains(options, "open-gop") { // The next test has that.
+				require.NoError(t, doubtOf(t, track.Codec, fromSecondKeyframe(track.Frames())), "from its second keyframe")
+			}
 
 			// The buffer would have held the same black, so only dye shows this hole. The copy keeps H.264's count of macroblocks right.
 			video := track.Frames()
@@ -57,6 +75,24 @@ func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
 			require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged)
 		})
 	}
+}
+
+// A referee convicts nobody on a source that is in doubt. See journal/sound-sources-convict-nobody.md.
+func TestASoundOpenGroupOfH264WithPixelsOfZeroIsNotInDoubt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "part of a picture may never be decoded") {
+		return
+	}
+	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x188:r=30,lutyuv=y=0:u=0:v=0 -frames 20 -threads 1 -pix_fmt yuv420p "+
+		"-c:v libx264 -x264-params keyint=10:open-gop=1:b-adapt=0:scenecut=0 -f mpegts -")).Video
+	require.NoError(t, doubtOf(t, track.Codec, fromSecondKeyframe(track.Frames())))
+}
+
+// fromSecondKeyframe leaves out the frames that lead it too.
+func fromSecondKeyframe(video []mpegts.Frame) []mpegts.Frame {
+	video = video[1+slices.IndexFunc(video[1:], func(f mpegts.Frame) bool { return f.Key }):]
+	first := video[0].PTS
+	return slices.DeleteFunc(video, func(f mpegts.Frame) bool { return f.PTS < first })
 }
 
 // A fieldWriter writes H.264 whose fields are pictures of their own, which x264 cannot. Its macroblocks are not compressed.
@@ -165,10 +201,7 @@ func TestAHoleSoonAfterAnOpenGroupsKeyframeIsInDoubt(t *testing.T) {
 	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x192:r=30 -frames 30 -threads 1 -c:v libx265 -preset ultrafast -x265-params "+
 		"log-level=none:slices=3:keyint=20:bframes=2:ref=3:b-adapt=0:scenecut=0:repeat-headers=1 -f mpegts -")).Video
 	for holed := 1; holed < 6; holed++ {
-		video := track.Frames()
-		video = video[1+slices.IndexFunc(video[1:], func(f mpegts.Frame) bool { return f.Key }):]
-		first := video[0].PTS
-		video = slices.DeleteFunc(video, func(f mpegts.Frame) bool { return f.PTS < first })
+		video := fromSecondKeyframe(track.Frames())
 		video[holed].Data = video[holed].Data[:bytes.LastIndex(video[holed].Data, []byte{0, 0, 1})]
 		require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged, "in frame %d", holed)
 	}
@@ -183,12 +216,15 @@ func TestASearchThatRunsOutOfTimeFindsNoDamage(t *testing.T) {
 	require.NotErrorIs(t, err, ErrDamaged)
 }
 
-// A referee convicts nobody on a source that is in doubt. See journal/sound-sources-convict-nobody.md.
-func TestASoundSourceWithPixelsOfZeroIsNotInDoubt(t *testing.T) {
+// Only dye shows these holes, since the pictures are zero anyway. So every frame's buffer must have been dyed.
+func TestAHoleInAnyFrameOfZerosIsInDoubt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "part of a picture is never decoded") {
-		return
-	}
-	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x188:r=30,lutyuv=y=0:u=0:v=0 -frames 10 -threads 1 -pix_fmt yuv420p -c:v libx264 -f mpegts -")).Video
+	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x192:r=30,lutyuv=y=0:u=0:v=0 -frames 12 -threads 1 -pix_fmt yuv420p -c:v libx265 -preset ultrafast -x265-params "+
+		"log-level=none:slices=3:keyint=6:bframes=2:ref=3:b-adapt=0:scenecut=0:repeat-headers=1 -f mpegts -")).Video
 	require.NoError(t, doubtOf(t, track.Codec, track.Frames()))
+	for holed := range track.Units {
+		video := track.Frames()
+		video[holed].Data = video[holed].Data[:bytes.LastIndex(video[holed].Data, []byte{0, 0, 1})]
+		require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged, "in frame %d", holed)
+	}
 }
