@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 type readMark struct {
 	// The reader has had taken bytes. It had dealt with done of them when it last asked for more.
 	taken, done atomic.Uint64
+	// waiting belongs to the reader, and is in the order of its offsets.
+	waiting []afterReading
 
 	mu sync.Mutex
 	// All that came by passed is done. By probedAt, probed bytes had come.
@@ -20,11 +23,30 @@ type readMark struct {
 	probed           uint64
 }
 
+// An afterReading is called once the reader has dealt with that much of the stream.
+type afterReading struct {
+	offset uint64
+	call   func()
+}
+
+// asksForMore comes before each read that may wait.
+func (m *readMark) asksForMore() {
+	done := m.taken.Load()
+	for m.done.Store(done); len(m.waiting) > 0 && m.waiting[0].offset <= done; m.waiting = slices.Delete(m.waiting, 0, 1) {
+		m.waiting[0].call()
+	}
+}
+
+// AfterReading is for a link's reader. Its later reads call f once it has dealt with all that has reached this machine by now, unless the link ends there.
+func (c *Conn) AfterReading(f func()) {
+	c.socket.mark.waiting = append(c.socket.mark.waiting, afterReading{c.Arrived(), f})
+}
+
 func (s *socket) Read(p []byte) (n int, err error) {
 	if s.greeting && s.mark.taken.Load() > maxHandshakeBytes {
 		return 0, errLongHandshake
 	}
-	s.mark.done.Store(s.mark.taken.Load())
+	s.mark.asksForMore()
 	if n = copy(p, s.peeked); n > 0 {
 		s.peeked = nil
 	} else {
@@ -79,7 +101,7 @@ func writable(fd int) bool {
 	return n > 0 || err != nil
 }
 
-// Arrived returns how many bytes of an accepted link have reached this machine, read or not.
+// Arrived returns how many bytes of the link have reached this machine, read or not.
 func (c *Conn) Arrived() uint64 { return c.socket.arrived() }
 
 // arrived takes how many bytes of the connection have been read, which is all that a stand-in can tell.

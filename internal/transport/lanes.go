@@ -135,6 +135,7 @@ func (s *socket) join(i int, lane wire, leads bool) bool {
 		}
 	}
 	if s.joined[i] = lane; !slices.ContainsFunc(s.joined[:], func(w wire) bool { return w.Conn == nil }) {
+		s.dialled = !leads
 		s.lanes.Store(&s.joined)
 		s.widened.Store(leads)
 		slog.Info("a line loses packets, so its link moves to more connections", "peer", s.RemoteAddr(), "connections", laneCount)
@@ -161,7 +162,7 @@ func (s *socket) read(p []byte) (int, error) {
 			return n, err
 		}
 		s.lanesFrom.Store(s.mark.taken.Add(1))
-		s.mark.done.Store(s.lanesFrom.Load())
+		s.mark.asksForMore()
 		s.widened.Store(true)
 	}
 	lane, left := s.laneAt(s.mark.taken.Load() - s.lanesFrom.Load())
@@ -195,17 +196,21 @@ func (s *socket) next() wire {
 	return s.wire
 }
 
-// arrived returns how much of an accepted link's stream has come with no hole, read or not.
+// arrived returns how much of a link's stream has come with no hole, read or not.
 func (s *socket) arrived() uint64 {
 	from := s.lanesFrom.Load()
 	if from == 0 {
 		return s.wire.arrived(s.mark.taken.Load())
 	}
 	hole, taken := ^uint64(0), s.mark.taken.Load()-from
+	var preamble uint64
+	if !s.dialled {
+		preamble = uint64(preambleBytes)
+	}
 	for i, lane := range s.lanes.Load() {
 		round, start := uint64(laneCount*blockBytes), uint64(i*blockBytes)
 		read := taken/round*blockBytes + min(taken%round-min(start, taken%round), blockBytes)
-		came := max(lane.arrived(read+uint64(preambleBytes)), uint64(preambleBytes)) - uint64(preambleBytes)
+		came := max(lane.arrived(read+preamble), preamble) - preamble
 		hole = min(hole, came/blockBytes*round+start+came%blockBytes)
 	}
 	return from + hole

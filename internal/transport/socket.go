@@ -53,6 +53,8 @@ type socket struct {
 	lanes             atomic.Pointer[[laneCount]wire]
 	widened           atomic.Bool
 	spread, lanesFrom atomic.Uint64
+	// dialled is set before lanes, if this end opened them. They then bring it no preamble.
+	dialled bool
 
 	mu             sync.Mutex // TLS may also write while it reads.
 	corked, closed bool

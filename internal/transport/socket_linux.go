@@ -17,7 +17,7 @@ func limitBackOff(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
 }
 
-// arrived returns how many bytes have come on an accepted socket, read or not.
+// arrived returns how many bytes have come on a socket, read or not.
 func arrived(fd int, _ uint64) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {

@@ -65,6 +65,7 @@ type Link interface {
 	Send(kind transport.Kind, head canon.Value, payload ...[]byte) error
 	Ready(wake func()) bool
 	Heard() time.Time
+	AfterReading(f func())
 	Finish()
 	Close()
 }

@@ -137,7 +137,8 @@ func (a *attempt) close(statement *proof.Source, whole *validate.Expectation) {
 	}
 	w.mu.Unlock()
 	if a.transcoder != nil {
-		a.transcoder.Close(whole)
+		// After a pause, a cancel or the link's end may be waiting behind the trailer. The result could then never be listed.
+		a.link.conn.AfterReading(func() { a.transcoder.Close(whole) })
 	}
 }
 
