@@ -15,6 +15,7 @@ The leader still puts a round off for a gateway that reports. Under rules with s
 A gateway now may know the draw when it voids. It was already trusted not to void what was earned.
 
 The audit excused a standing ticket after any fault of its gateway or of the ledger. It now does so only if the gateway died, or was out until the wait ended. It allows voids to grow after a draw only while the book is seen to wait, and checks the bound on that.
+It also fails a book that still waits a task's life after its gateway was last out. Without that rule, a gateway that never settled would have held every payout for ten minutes, unnoticed.
 
 **What is left.** The segments that are in flight as the link collapses can still be [paid for and not listed](paid-for-and-not-listed.md).
 

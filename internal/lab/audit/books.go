@@ -74,6 +74,7 @@ func (a *audit) checkBooks(dir string) error {
 		b.checkRedemptions()
 		b.checkVoids()
 		b.checkUnearned()
+		b.checkWait()
 		b.checkWinner()
 	}
 	return err

@@ -60,6 +60,14 @@ func TestVoidsAndTicketsThatComeLate(t *testing.T) {
 			book.AwaitsVoids = true
 			return func() { w.events[0].(*record.Inspection).Ledger.Round = 14 }
 		}},
+		{"a book waits for a gateway that is in touch", []rule{paidInFull}, func(w *world) mend {
+			w.ledger.Rules.ClaimRounds = 100
+			w.unpaidWinner()
+			w.giveBack()
+			w.seenDrawn(19).AwaitsVoids = true
+			w.cut(0, 10*sec, "gateway-1", "ledger-1")
+			return func() { w.cut(10*sec, 14*sec, "gateway-1", "ledger-1") }
+		}},
 		{"a cut excuses a ticket that stands only if it outlasts the wait", []rule{unearnedVoid}, func(w *world) mend {
 			w.ledger.Rules.ClaimRounds = 100
 			w.unpaidWinner()

@@ -14,6 +14,8 @@ import (
 const (
 	// redeemRounds is how long after its draw a winner may stay unpaid.
 	redeemRounds = 12
+	// reportRounds covers a report that settles a book, or the silence by which a restarted gateway's last run counts as dead.
+	reportRounds = 4
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
 	// segment, 8 s for the answer to a cancel, and a second to spare.
 	taskLife = 15 * time.Second
@@ -180,12 +182,37 @@ func (b *book) checkUnearned() {
 // checkUnread judges a payment for a ticket that no worker read, and that so had no result.
 func (b *book) checkUnread() {
 	draw := b.seeds[ticket.Round(b.last.Draw)].At
-	gateways := b.run.Gateways
-	if len(b.tickets) > 0 {
-		gateways = gateways[b.tickets[0].Gateway:][:1]
-	}
-	if b.breaks(unearnedVoid, true) && !b.excuse(b.whyNotVoid(draw-b.bookLife(), draw, gateways...)) {
+	if b.breaks(unearnedVoid, true) && !b.excuse(b.whyNotVoid(draw-b.bookLife(), draw, b.gateways()...)) {
 		b.report(unearnedVoid, "%s paid offset %d, a ticket that no worker read", b, b.last.Payment.GetOffset())
+	}
+}
+
+// gateways returns the one that bought the book, or all if no ticket tells.
+func (b *book) gateways() []string {
+	if len(b.tickets) > 0 {
+		return b.run.Gateways[b.tickets[0].Gateway:][:1]
+	}
+	return b.run.Gateways
+}
+
+// outOfTouch reports whether a gateway may have been unable to report to the ledger, at some time between two.
+func (a *audit) outOfTouch(gateway string, from, until record.Time) bool {
+	return a.ledgerShaky(from, until) || a.faulted(gateway, from, until) || a.cutFromLedger(gateway, from, until)
+}
+
+// checkWait judges the last round in which a drawn book was seen waiting for voids. A gateway that is in touch settles a task within its life.
+func (b *book) checkWait() {
+	if b.awaitedUntil == 0 {
+		return
+	}
+	round, length := b.awaitedUntil-1, time.Duration(b.ledger.rules.GetRoundMs())*time.Millisecond
+	settling := ticket.Round((taskLife+recovery)/length) + reportRounds
+	if round <= ticket.Round(b.last.Draw)+settling || b.seeds[round-settling] == nil || b.seeds[round] == nil {
+		return
+	}
+	out := func(gateway string) bool { return b.outOfTouch(gateway, b.seeds[round-settling].At, b.seeds[round].At) }
+	if b.breaks(paidInFull, !slices.ContainsFunc(b.gateways(), out)) {
+		b.report(paidInFull, "%s was drawn in round %d, and waits for its voids in round %d, though its gateway has been in touch since round %d", b, b.last.Draw, round, round-settling)
 	}
 }
 
@@ -198,11 +225,8 @@ func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance
 	if last := b.seeds[ticket.Round(b.last.Draw+money.VoidRounds(b.ledger.rules))]; last != nil {
 		end = last.At
 	}
-	out := func(gateway string, from, until record.Time) bool {
-		return b.ledgerShaky(from, until) || b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
-	}
 	if slices.ContainsFunc(gateways, func(gateway string) bool {
-		return out(gateway, from, until) && (b.faulted(gateway, from, end, deaths...) || out(gateway, end-taskLife, end))
+		return b.outOfTouch(gateway, from, until) && (b.faulted(gateway, from, end, deaths...) || b.outOfTouch(gateway, end-taskLife, end))
 	}) {
 		return voidNotFiled
 	}
