@@ -20,7 +20,7 @@ In a run that ended 10 s after the starvation, 32 of 11,152 were still unpaid. `
 | Wait longer before ending the link | A link that is really cut loses its bytes whatever the wait |
 
 **What is left.** Checking a result takes its source, so a gateway remembers unanswered tasks for 2 minutes and 128 MiB. A result is also lost if either process dies first. A debt lasts an hour, or until its gateway stops, and a worker has at most 256. Money is [set aside](handed-in-result-finds-account-dry.md) for a result that may be handed in, but not for one that waits for the allowance.
-A worker that is late after the listing more than one time in 20 is not paid for the rest. No design avoids that: nothing in a result tells it from a copy of what viewers could fetch, and its worker's clock is its own word.
+A worker that is late after the listing more than one time in 20 is not paid for the rest. [Nothing tells such a result from a copy](late-result-or-copy.md).
 
 **Tests.** `TestResultIsHandedInOnALaterLink` and `TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime` in the scheduler, and `TestResultIsKeptForTheNextLinkUntilItIsRead` in the worker.
 

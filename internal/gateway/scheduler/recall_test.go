@@ -27,7 +27,18 @@ func TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime(t *testing
 	require.Zero(t, holder.onTime)
 }
 
-// The worker made the output itself, but a gateway cannot tell that from a copy. See journal/silent-worker-loses-pay.md.
+func TestResultThatCrossesItsCancelBeforeTheListingCountsTowardTheTwenty(t *testing.T) {
+	w := warm(t, 20)
+	w.unlisted = true
+	_, holder, task := w.silenced()
+	holder.onTime = 0
+	w.run(time.Second)
+	require.NotZero(t, task.cancelled)
+	holder.deliver(task)
+	require.Equal(t, 1, holder.onTime)
+}
+
+// The worker made the output itself, but a gateway cannot tell that from a copy. See journal/late-result-or-copy.md.
 func TestHonestResultAfterItsListingIsPaidThoughItsWorkerGivesNoMore(t *testing.T) {
 	const symptom = "an honest result went unpaid"
 	if knownbug.Fails(t, symptom) {

@@ -98,6 +98,7 @@ func (s *Scheduler) takeLate(t *task) {
 	t.state = late
 	switch w := t.worker; {
 	case !t.fetchable || t.output.Offset < t.fetchableAt:
+		w.onTime++ // It cannot be a copy.
 	case w.onTime >= onTimePerLate:
 		w.onTime -= onTimePerLate
 	default:

@@ -15,6 +15,8 @@ const (
 	// Players punish a missing rendition more than a late one, so a task that is on time has until lastCall.
 	settleAfter = 4 * time.Second
 	lastCall    = 5200 * time.Millisecond
+	// Past that, a segment's first output waits endingGrace for the rest of its attempt, while leastToList is left.
+	endingGrace, leastToList = 100 * time.Millisecond, 300 * time.Millisecond
 	// A listing waits for the answer to a cancel until at most this long after the cancel.
 	answerGrace = time.Second
 	gapAfter    = 6 * time.Second
@@ -96,6 +98,8 @@ type Segment struct {
 	damageDoubted bool
 	// readBy is how far its links must be read before a hedge starts, or zero.
 	readBy time.Time
+	// outputAt is when it first had an output that could be listed.
+	outputAt time.Time
 	// No worker has had room for its first attempt from waitingSince to noRoomAt.
 	waitingSince, noRoomAt time.Time
 	// priced is how many jobs its first attempt left it. They share the price of the decoding.
@@ -227,15 +231,18 @@ func (s *Scheduler) settle(seg *Segment) {
 	if seg.stage >= done {
 		return
 	}
-	have, open, limit := 0, 0, settleAfter
+	have, open, limit, ending := 0, 0, settleAfter, false
 	for _, j := range seg.jobs {
 		if j.accepted != nil {
-			have++
+			have, seg.outputAt = have+1, cmp.Or(seg.outputAt, s.now)
 		} else if !j.hopeless {
-			if open++; j.onTime() || j.has((*task).ending) {
+			if open, ending = open+1, ending || j.has((*task).ending); ending || j.onTime() {
 				limit = lastCall
 			}
 		}
+	}
+	if ending && s.now.Sub(seg.outputAt) < endingGrace {
+		limit = gapAfter - leastToList
 	}
 	if age := seg.age(s.now); open == 0 || age >= gapAfter || (have > 0 || seg.StandsAlone) && age >= limit {
 		s.finish(seg)

@@ -89,7 +89,7 @@ type Worker struct {
 
 	failures     float64
 	ejectedUntil time.Time
-	// onTime counts its results that came before any cancel, less those that have paid for a late one.
+	// onTime counts its results that came before their listings, less those that have paid for a late one.
 	// debts counts its own among the scheduler's.
 	onTime, debts int
 	probation     uint32
