@@ -12,7 +12,14 @@ Some came before the first restart, or long after the last. With 5,000 viewers t
 I expected a copy that the restart had lost, or a read of the playlist group that timed out. So I printed every refusal of a segment or proof in the handler, for one run. There was no 503 among them.
 That leaves the one other source, in `readers/door.go`: a new connection for a channel whose viewers already wait 250 ms for CPU is turned away. The restart only makes viewers dial again. No bytes were lost.
 
-## Why it is not changed
+## What was tried
 
-A gateway that has less CPU than its viewers ask for must refuse some or delay all. [Delaying all](readers.md) made viewers of other channels time out too. The viewer is told to try another gateway, and the manual says to put a large audience behind a cache.
-So P9 cannot hold at a gateway that is out of CPU. The audit still reports these, since it should not excuse them in a run that is meant to have enough.
+Judging a newcomer again when its refusal is due, in case the wait had been one burst, did not help: 11 and 3 such fetches, against 2 and 15 without it. The waits last seconds. It was taken out.
+
+All of the refused fetches were of proofs and of small segments. The queue never refuses an answer that small, since that saves nothing, and turning a connection away costs as much as serving it.
+So a channel is now closed to newcomers only while a large answer waits for it. `TestNoNewcomerIsTurnedAwayFromACrowdWhoseAnswersAreAllSmall` shows that.
+
+## Still open
+
+A gateway that has less CPU than its viewers ask for must refuse some or delay all. [Delaying all](readers.md) made viewers of other channels time out too. So a crowd for large segments still gets 503s, and is told to try another gateway.
+`TestALargeListedSegmentIsServedThoughItsViewersWaitForCPU` is marked as failing. The audit still reports these, since it should not excuse them in a run that is meant to have enough.

@@ -30,13 +30,23 @@ Three runs each, on 32 quiet cores, with the gateway on one. The other channel i
 
 Newest first alone was my first guess, and left 29 of 100 in one run on a busy machine. I kept the last step though its median is worse, since a collapse that can last is the bug.
 
+## A second try
+
+Newest first [buried uploaders](https-buries-uploader.md), so it now holds only while callers give up.
+
+Handshakes were meant to have three quarters of the CPU, and by the costs had under half: a large answer that overdrew its batch was forgiven the rest. That debt is now carried over too.
+On a machine that other work kept busy, two runs each gave 57 and 38 late fetches without that, and 15 and 28 with it. The final code gave 42 on a busier one, and its slowest fetch took 3.1 s where it had been 5 to 7.
+In the lab's `crowd`, one run each, no segment was incomplete, and the crowd loaded 7,719 segments before and 6,504 after.
+
+Giving handshakes all of the CPU was not tried: anybody who dialled could then stop a popular channel. Nor was telling callers apart by their hellos, since viewers of all channels use the same browsers.
+
 ## What no design avoids
 
 Before its handshake a connection shows only its address and the gateway's own name. 7,000 RSA handshakes take 10 s of one core. In that time nothing tells another channel's viewer from the crowd, so it has the crowd's odds.
 
 ## Tests
 
-`internal/gateway/readers/newest_test.go`.
+`internal/gateway/readers/handshakes_test.go`. `TestAViewerOfAnotherChannelGetsInThoughItComesAmongACrowd` is marked as failing.
 
 ## Cost
 

@@ -30,7 +30,11 @@ const (
 func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
-	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, files.Cur))
+	var lobby uint64
+	if ports.https != nil {
+		lobby = min(mostWaiting, files.Cur/6)
+	}
+	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, files.Cur-lobby))
 	serve := func(l net.Listener, secure bool) *http.Server {
 		server := &http.Server{
 			Handler:           handler,
@@ -61,7 +65,7 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 	}
 	certificate, _ := ports.tls.GetCertificate(nil) // It gives the last that could be read.
 	// Those that wait for a handshake have no slot yet, so that they push out nobody who is being served.
-	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(min(mostWaiting, files.Cur/16)))
+	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches)
 	secure := serve(limiter.Listener(waiting, ports.tls), true)
 	return func() { _, _ = plain.Close(), secure.Close() }
 }

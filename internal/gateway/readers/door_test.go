@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A backlog stands for the kernel's queue. Its connections' requests have all come.
@@ -89,4 +91,30 @@ func TestACrowdsNewcomersAreTurnedAwayAheadOfEverybodyElse(t *testing.T) {
 		require.Equal(t, []any{http.StatusServiceUnavailable, "no-store", "*", errBusy.Error() + "\n"},
 			[]any{answer.StatusCode, answer.Header.Get("Cache-Control"), answer.Header.Get("Access-Control-Allow-Origin"), string(text)})
 	}
+}
+
+func TestNoNewcomerIsTurnedAwayFromACrowdWhoseAnswersAreAllSmall(t *testing.T) {
+	q, long := New(), time.Now().Add(-2*holdFor)
+	l := laneOf(2, long)
+	for i := range uint64(crowd) {
+		l.add(&turn{number: 2 + i, cost: requestCost, since: long})
+	}
+	q.lanes["final"] = l
+	refused, refusal := l.next(time.Now())
+	require.ErrorIs(t, refusal, errBusy)
+	l.remove(refused)
+	require.True(t, q.crowded([]byte("final")))
+	l.remove(l.byArrival[0])
+	require.False(t, q.crowded([]byte("final")))
+}
+
+// See journal/fetches-fail-in-a-starved-restart.md.
+func TestALargeListedSegmentIsServedThoughItsViewersWaitForCPU(t *testing.T) {
+	const symptom = "a listed segment got 503"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	now := time.Now()
+	_, refusal := laneOf(crowd, now.Add(-2*crowdHold)).next(now)
+	require.NoError(t, refusal, symptom)
 }

@@ -13,6 +13,8 @@ type lane struct {
 	byArrival, byAge []*turn
 	// ageLead is how much more has gone to the oldest connections than to the earliest requests.
 	ageLead time.Duration
+	// large counts the answers that are worth refusing.
+	large int
 }
 
 // A turn is an answer that waits. Connections and turns are numbered as they come.
@@ -30,12 +32,18 @@ func age(a, b *turn) int { return cmp.Or(cmp.Compare(a.connection, b.connection)
 func (l *lane) add(t *turn) {
 	i, _ := slices.BinarySearchFunc(l.byAge, t, age)
 	l.byArrival, l.byAge = append(l.byArrival, t), slices.Insert(l.byAge, i, t)
+	if t.cost > largeCost {
+		l.large++
+	}
 }
 
 func (l *lane) remove(t *turn) {
 	if i, found := slices.BinarySearchFunc(l.byArrival, t, arrival); found {
 		j, _ := slices.BinarySearchFunc(l.byAge, t, age)
 		l.byArrival, l.byAge = slices.Delete(l.byArrival, i, i+1), slices.Delete(l.byAge, j, j+1)
+		if t.cost > largeCost {
+			l.large--
+		}
 	}
 }
 
@@ -51,7 +59,7 @@ func (l *lane) next(now time.Time) (t *turn, refusal error) {
 		return l.byAge[0], nil
 	}
 	if t = l.byArrival[0]; t.cost > largeCost && (now.Sub(t.since) > holdFor || l.crowdWaited(now, crowdHold)) {
-		t.cost, refusal = requestCost, errBusy
+		t.cost, refusal, l.large = requestCost, errBusy, l.large-1
 	}
 	if l.ageLead > 0 {
 		l.ageLead -= t.cost

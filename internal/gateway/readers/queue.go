@@ -79,9 +79,11 @@ func (q *Queue) Run(ctx context.Context) error {
 func (q *Queue) round(now time.Time, batch time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	accepted, owed := forAccepts(q.batch)-q.acceptCredit, max(-q.acceptCredit, 0)
+	accepted, acceptsOwe, answersOwe := forAccepts(q.batch)-q.acceptCredit, max(-q.acceptCredit, 0), max(-q.credit, 0)
 	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch-forAccepts(batch)), forAccepts(batch)
-	q.spend(&q.acceptCredit, owed) // One handshake can cost several batches.
+	// One handshake or one large answer can cost several batches. Whichever was forgiven that would take the other's share.
+	q.spend(&q.acceptCredit, acceptsOwe)
+	q.spend(&q.credit, answersOwe)
 	q.began.Broadcast()
 	for q.credit > 0 && len(q.rotation) > 0 {
 		l := q.rotation[0]
@@ -159,9 +161,10 @@ func (q *Queue) overdue() bool {
 }
 
 // crowded reports whether a channel's viewers already wait so long that one more would make others hang up and dial again.
+// If all that they wait for is small, it costs no more to serve a newcomer than to turn it away.
 func (q *Queue) crowded(channel []byte) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lanes[string(channel)]
-	return len(channel) > 0 && l != nil && l.crowdWaited(time.Now(), closedAfter)
+	return len(channel) > 0 && l != nil && l.large > 0 && l.crowdWaited(time.Now(), closedAfter)
 }

@@ -74,6 +74,7 @@ func Finish(w http.ResponseWriter, r *http.Request) {
 func Trust(ctx context.Context, name string) {
 	if c, ok := ctx.Value(connKey{}).(*limitedConn); ok {
 		c.slot.trust(name)
+		c.slot.limiter.vouch(c.origin)
 	}
 	if slot, ok := ctx.Value(streamKey{}).(*Slot); ok {
 		slot.trust(name)

@@ -81,3 +81,23 @@ func TestAPipelinedRequestEndsWithItsSlot(t *testing.T) {
 		require.Fail(t, "the request outlived its connection")
 	}
 }
+
+func TestAnAddressIsVouchedForOnceARequestOfItsIsTrusted(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	limiter, vouched := connlimit.New("test", 10), make(chan [3]bool)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, ErrorLog: crash.ServerLog(), Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		before := limiter.Vouches("127.0.0.1")
+		connlimit.Trust(r.Context(), "news")
+		vouched <- [3]bool{before, limiter.Vouches("127.0.0.1"), limiter.Vouches("127.0.0.2")}
+	})}
+	connlimit.BoundRequests(server)
+	go server.Serve(limiter.Listener(listener, nil)) //nolint:errcheck // It ends with the test.
+	defer server.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, post(0, 0))
+	require.NoError(t, err)
+	require.Equal(t, [3]bool{false, true, false}, <-vouched)
+}

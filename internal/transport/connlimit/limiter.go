@@ -37,6 +37,8 @@ type Limiter struct {
 	mu                       sync.Mutex
 	arrivals                 uint64
 	unauthenticated, trusted pool
+	// vouched has the last origins that were trusted, in two generations, the newer first.
+	vouched [2]map[string]bool
 }
 
 // A pool is the slots of one kind that are taken.
@@ -137,6 +139,22 @@ func (s *Slot) trust(name string) {
 		s.free()
 		s.take(&r.trusted, name)
 	}
+}
+
+func (r *Limiter) vouch(origin string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.vouched[0] == nil || len(r.vouched[0]) >= r.slots {
+		r.vouched = [2]map[string]bool{{}, r.vouched[0]}
+	}
+	r.vouched[0][origin] = true
+}
+
+// Vouches reports whether a request from this origin has been given to Trust. At least as many are remembered as there are slots.
+func (r *Limiter) Vouches(origin string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.vouched[0][origin] || r.vouched[1][origin]
 }
 
 // renew makes the slot its origin's newest.

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package readers
+
+import "golang.org/x/sys/unix"
+
+const pollHungUp = unix.POLLHUP
