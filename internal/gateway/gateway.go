@@ -60,7 +60,7 @@ func open(config Config) (*gateway, error) {
 	}
 	g := &gateway{config: config, id: id, ledger: client.New(network, id), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
 	g.Pipeline = pipeline.Pipeline{
-		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger), Playlists: playlink.NewClient(network, id),
+		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger, sharesOf(config.MemoryMB).channels), Playlists: playlink.NewClient(network, id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,

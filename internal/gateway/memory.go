@@ -21,14 +21,16 @@ const (
 	smallMB = 4096
 )
 
-// shares are the parts of memory_mb, in bytes: for listed segments, for media on its way in or out, for HTTP connections, and for strangers on the link port.
-type shares struct{ store, budget, connections, link int }
+// shares are the parts of memory_mb, in bytes: for listed segments, for media on its way in or out, for HTTP connections,
+// for strangers on the link port, and for the records of channels.
+type shares struct{ store, budget, connections, link, channels int }
 
 // sharesOf follows what channels need past smallMB, which is about three times as much of the store as of the budget.
 func sharesOf(memoryMB int) shares {
 	const sixteenth = 1 << 20 / 16
 	first, rest := min(memoryMB, smallMB)*sixteenth, max(memoryMB-smallMB, 0)*sixteenth
-	return shares{store: 8*first + 11*rest, budget: 5*first + 4*rest, connections: 5*first/2 + rest, link: first / 2}
+	channels := first/4 + rest/8
+	return shares{store: 8*first + 11*rest - channels, budget: 5*first + 4*rest, connections: 5*first/2 + rest, link: first / 2, channels: channels}
 }
 
 // machineMemoryMB returns half of what the machine or the process's cgroup has, which leaves room for other nodes beside it.

@@ -15,9 +15,9 @@ import (
 func TestSharesMakeUpTheWhole(t *testing.T) {
 	for _, mb := range []int{leastMemoryMB, smallMB, smallMB + 1, 1 << 20} {
 		s := sharesOf(mb)
-		require.Equal(t, mb<<20, s.store+s.budget+s.connections+s.link)
+		require.Equal(t, mb<<20, s.store+s.budget+s.connections+s.link+s.channels)
 	}
-	require.Equal(t, shares{store: 2048 << 20, budget: 1280 << 20, connections: 640 << 20, link: 128 << 20}, sharesOf(4096))
+	require.Equal(t, shares{store: 1984 << 20, budget: 1280 << 20, connections: 640 << 20, link: 128 << 20, channels: 64 << 20}, sharesOf(4096))
 }
 
 func TestMemoryIsTakenFromTheMachineUnlessItIsSet(t *testing.T) {

@@ -129,21 +129,11 @@ func (g *gateway) routes(uploads http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", httppush.New(g.intake))
-	mux.Handle("/hls/", &hls.Handler{Playlists: g.Playlists, Bytes: g.Store, Known: g.mayExist, Turn: g.readers.Turn})
+	mux.Handle("/hls/", &hls.Handler{Playlists: g.Playlists, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn})
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)
 	return mux
-}
-
-// mayExist reports false only for a channel that the ledger did not have when the viewer asked.
-func (g *gateway) mayExist(ctx context.Context, channel string) bool {
-	if g.Registry.Channel(channel) == nil && g.Registry.Fresh() {
-		// It may be moments old, and already showing at another gateway.
-		g.Registry.Refresh(ctx)
-	}
-	// A gateway that is out of touch cannot say that a channel does not exist.
-	return g.Registry.Channel(channel) != nil || !g.Registry.Fresh()
 }
 
 type ports struct {

@@ -115,6 +115,7 @@ func run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return changes.Run(ctx) })
 	go s.watchDisk(ctx, cfg.Dir, filepath.Dir(changeLog))
 	go s.watchEvidence(ctx)
+	go s.forgetChannels(ctx)
 	peers := client.New(network, id)
 	go s.copyEvidence(ctx, peers)
 	go disputes.Copy(ctx, docket.Nodes{Addresses: s.peers, Client: peers.Dockets()})

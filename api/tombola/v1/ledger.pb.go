@@ -2187,8 +2187,12 @@ type SyncRequest struct {
 	// The version of the last response; 0 for everything.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// These two are as in PollRequest.
-	DrawsFrom     uint64 `protobuf:"varint,2,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
-	LifeUnixMs    int64  `protobuf:"varint,3,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	DrawsFrom  uint64 `protobuf:"varint,2,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
+	LifeUnixMs int64  `protobuf:"varint,3,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	// If it is not 0 and more channels than this have changed, they are left out.
+	MaxChannels uint32 `protobuf:"varint,4,opt,name=max_channels,json=maxChannels,proto3" json:"max_channels,omitempty"`
+	// The channels of these names are sent whether or not they have changed.
+	Channels      []string `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2244,7 +2248,21 @@ func (x *SyncRequest) GetLifeUnixMs() int64 {
 	return 0
 }
 
-// Records are never removed. Those that changed since the request's version are sent whole.
+func (x *SyncRequest) GetMaxChannels() uint32 {
+	if x != nil {
+		return x.MaxChannels
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetChannels() []string {
+	if x != nil {
+		return x.Channels
+	}
+	return nil
+}
+
+// Only deleted channels are ever removed. Records that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2264,10 +2282,13 @@ type SyncResponse struct {
 	// As in PollResponse.
 	LifeUnixMs int64 `protobuf:"varint,11,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
 	// The ledger has been restored, and not yet released.
-	Paused        bool      `protobuf:"varint,12,opt,name=paused,proto3" json:"paused,omitempty"`
-	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Paused  bool      `protobuf:"varint,12,opt,name=paused,proto3" json:"paused,omitempty"`
+	Revoked []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// Only the channels that were named are here: too many have changed, or a deletion since that version is forgotten.
+	// For the latter, a request without max_channels is refused as after a restore.
+	ChannelsLeftOut bool `protobuf:"varint,13,opt,name=channels_left_out,json=channelsLeftOut,proto3" json:"channels_left_out,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -2389,6 +2410,13 @@ func (x *SyncResponse) GetRevoked() []*Holder {
 		return x.Revoked
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetChannelsLeftOut() bool {
+	if x != nil {
+		return x.ChannelsLeftOut
+	}
+	return false
 }
 
 type BuyBooksRequest struct {
@@ -5544,13 +5572,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
-	"lifeUnixMs\"h\n" +
+	"lifeUnixMs\"\xa7\x01\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\x12 \n" +
 	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
-	"lifeUnixMs\"\x90\x04\n" +
+	"lifeUnixMs\x12!\n" +
+	"\fmax_channels\x18\x04 \x01(\rR\vmaxChannels\x12\x1a\n" +
+	"\bchannels\x18\x05 \x03(\tR\bchannels\"\xbc\x04\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -5566,7 +5596,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\flife_unix_ms\x18\v \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
 	"\x06paused\x18\f \x01(\bR\x06paused\x12,\n" +
-	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
+	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
+	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\x85\x01\n" +

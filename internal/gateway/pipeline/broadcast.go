@@ -41,6 +41,7 @@ func passing(err error) error {
 // Authorize implements ingest.Pipeline.
 func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, error) {
 	name, hash := ingest.ChannelOf(r.StreamKey), proof.Sum([]byte(r.StreamKey))
+	defer p.Registry.Want(name)()
 	opens := func() bool {
 		c := p.Registry.Channel(name)
 		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
@@ -55,7 +56,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 		p.Registry.Refresh(ctx)
 	}
 	switch {
-	case !p.Registry.Fresh() && (!opens() || p.Registry.Suspended(name)):
+	case !p.Registry.Knows(name) && (!opens() || p.Registry.Suspended(name)):
 		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
 		return "", errOutOfTouch
 	case !opens():
@@ -63,15 +64,17 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 	case p.Registry.Suspended(name):
 		return name, errSuspended
 	}
+	p.Registry.Keep(name)
 	connlimit.Trust(ctx, name)
 	return name, nil
 }
 
 // Passphrase implements srt.KeyHolder.
 func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
+	defer p.Registry.Want(channel)()
 	p.Registry.Refresh(ctx) // The channel or its key may be moments old.
 	switch c := p.Registry.Channel(channel); {
-	case !p.Registry.Fresh():
+	case !p.Registry.Knows(channel):
 		return "", errOutOfTouch
 	case c == nil:
 		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)

@@ -40,6 +40,9 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 	for _, channel := range update.Rotated {
 		p.stopBroadcast(channel)
 	}
+	for _, channel := range update.Dropped {
+		p.channels.Delete(channel)
+	}
 }
 
 // lastBroadcast returns the newest of a channel's broadcasts that began here or sent a segment here, or 0.

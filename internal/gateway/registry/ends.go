@@ -2,8 +2,7 @@ package registry
 
 // Ends counts the orders to end a channel's broadcast, as a playlist.Bar does.
 func (d *Registry) Ends(name string) uint64 {
-	v := d.view.Load()
-	c := v.channels[name]
+	c, v := d.Channel(name), d.view.Load()
 	if c == nil {
 		return 0
 	}

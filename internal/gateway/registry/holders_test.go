@@ -21,7 +21,7 @@ func (l *nextNews) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, err
 
 func TestAGatewayIsAloneOnlyOnceAllOthersAreRevoked(t *testing.T) {
 	ledger := &nextNews{}
-	d := registry.New(ledger)
+	d := registry.New(ledger, 1<<20)
 	after := func(news *v1.SyncResponse) (holders []string) {
 		ledger.news = news
 		_, err := d.Sync(t.Context())

@@ -10,7 +10,6 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -22,22 +21,20 @@ func liveHeap() int64 {
 	return int64(stats.HeapAlloc)
 }
 
-// No share of memory_mb is for the registry, so it must fit in the quarter by which a gateway may pass the least memory_mb.
 func TestIdleChannelsFitInTheSmallestGateway(t *testing.T) {
-	const symptom, channels, room = "idle channels take memory that memory_mb does not count", 100_000, 128 << 20 / 4
-	if knownbug.Fails(t, symptom) {
-		return
+	const symptom, channels, room = "idle channels take memory that memory_mb does not count", 100_000, 128 << 20 / 64
+	before, ledger := liveHeap(), new(nextNews)
+	d := registry.New(ledger, room)
+	for i := 0; i < channels; {
+		for ledger.news = new(v1.SyncResponse); len(ledger.news.Channels) < 1000; i++ {
+			name := fmt.Sprint("event-", i)
+			ledger.news.Channels = append(ledger.news.Channels, &v1.Channel{
+				Name: name, Account: "acme", Ladder: money.Profiles(proof.DefaultLadder()), Certificate: canon.Marshal(&proof.Channel{Name: name}),
+			})
+		}
+		_, err := d.Sync(t.Context())
+		require.NoError(t, err)
 	}
-	before, ledger := liveHeap(), &nextNews{news: new(v1.SyncResponse)}
-	for i := range channels {
-		name := fmt.Sprint("event-", i)
-		ledger.news.Channels = append(ledger.news.Channels, &v1.Channel{
-			Name: name, Account: "acme", Ladder: money.Profiles(proof.DefaultLadder()), Certificate: canon.Marshal(&proof.Channel{Name: name}),
-		})
-	}
-	d := registry.New(ledger)
-	_, err := d.Sync(t.Context())
-	require.NoError(t, err)
 	ledger.news = nil
 	require.Less(t, liveHeap()-before, int64(room), symptom)
 	runtime.KeepAlive(d)

@@ -69,10 +69,11 @@ func (c *Channel) With(renditions []proof.Profile) *Channel {
 
 // A Registry is safe for concurrent use.
 type Registry struct {
-	ledger  Ledger
-	request v1.SyncRequest
-	view    atomic.Pointer[view]
-	hurry   chan struct{}
+	ledger   Ledger
+	request  v1.SyncRequest
+	view     atomic.Pointer[view]
+	channels *shelf
+	hurry    chan struct{}
 	// next is closed once a read that has not begun yet is done.
 	next atomic.Pointer[chan struct{}]
 }
@@ -81,7 +82,6 @@ type Registry struct {
 type view struct {
 	freshUntil time.Time
 	paused     bool
-	channels   map[string]*Channel
 	accounts   map[string]*v1.Account
 	workers    map[proof.Key]*v1.Worker
 	gateways   map[string]*v1.Gateway
@@ -89,9 +89,10 @@ type view struct {
 	revoked    map[[2]string]*v1.Holder
 }
 
-// New returns an empty registry.
-func New(ledger Ledger) *Registry {
-	d := &Registry{ledger: ledger, hurry: make(chan struct{}, 1)}
+// New returns an empty registry, whose channels may take that much memory.
+func New(ledger Ledger, bytes int) *Registry {
+	d := &Registry{ledger: ledger, channels: newShelf(bytes), hurry: make(chan struct{}, 1)}
+	d.request.MaxChannels = uint32(d.channels.most)
 	d.view.Store(new(view))
 	d.next.Store(new(make(chan struct{})))
 	return d
@@ -106,12 +107,20 @@ type Update struct {
 	FreshUntil time.Time
 	// Ended names the channels whose broadcasts must stop, and Rotated those that have a new stream key.
 	Ended, Rotated []string
+	// Dropped names those that the registry no longer holds.
+	Dropped []string
 }
 
 // Sync reads the ledger once. It must not run beside Follow.
 func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	asked := time.Now()
+	d.request.Channels = d.channels.unanswered()
 	changes, err := d.ledger.Sync(ctx, &d.request)
+	if err == nil && changes.GetChannelsLeftOut() {
+		if d.request.Channels = append(d.channels.startOver(), d.channels.unanswered()...); len(d.request.Channels) > 0 {
+			changes, err = d.ledger.Sync(ctx, &d.request)
+		}
+	}
 	if err != nil {
 		return Update{}, fmt.Errorf("read the ledger: %w", err)
 	}
@@ -122,11 +131,10 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	d.request.Version = changes.GetVersion()
 	old := d.view.Load()
 	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
-	update.Ended, update.Rotated = old.compare(channels, changes.GetAccounts())
+	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
 	d.view.Store(&view{
 		freshUntil: update.FreshUntil,
 		paused:     changes.GetPaused(),
-		channels:   merged(old.channels, channels, func(c *Channel) string { return c.name }),
 		accounts:   merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
 		workers:    merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
 		gateways:   merged(old.gateways, changes.GetGateways(), (*v1.Gateway).GetName),
@@ -148,26 +156,14 @@ func merged[K comparable, V any](old map[K]V, news []V, key func(V) K) map[K]V {
 	return old
 }
 
-// compare holds changed records against those that they are about to replace.
-func (v *view) compare(channels []*Channel, accounts []*v1.Account) (ended, rotated []string) {
-	for _, c := range channels {
-		if old := v.channels[c.name]; old != nil && old.ends != c.ends {
-			ended = append(ended, c.name)
-		} else if old != nil && old.StreamKeyHash != c.StreamKeyHash {
-			rotated = append(rotated, c.name)
-		}
-	}
+func (v *view) newlySuspended(accounts []*v1.Account) map[string]bool {
+	names := map[string]bool{}
 	for _, a := range accounts {
-		if !a.GetSuspended() || v.accounts[a.GetName()].GetSuspended() {
-			continue
-		}
-		for name, c := range v.channels {
-			if c.Account == a.GetName() {
-				ended = append(ended, name)
-			}
+		if a.GetSuspended() && !v.accounts[a.GetName()].GetSuspended() {
+			names[a.GetName()] = true
 		}
 	}
-	return ended, rotated
+	return names
 }
 
 func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
@@ -238,18 +234,20 @@ func (d *Registry) Fresh() bool { return time.Now().Before(d.view.Load().freshUn
 // Paused reports whether the ledger has been restored, and not yet released.
 func (d *Registry) Paused() bool { return d.view.Load().paused }
 
-// Channel returns nil for a name that the ledger does not have, or has deleted.
+// Channel returns nil for a name that the ledger does not have or has deleted, or that the registry has no room for. Knows tells which.
 func (d *Registry) Channel(name string) *Channel {
-	if c := d.view.Load().channels[name]; c != nil && !c.deleted {
-		return c
+	s := d.channels
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if h := s.held[name]; h != nil {
+		return h.Channel
 	}
 	return nil
 }
 
 // Suspended reports whether a channel or its account is.
 func (d *Registry) Suspended(name string) bool {
-	v := d.view.Load()
-	c := v.channels[name]
+	c, v := d.Channel(name), d.view.Load()
 	return c != nil && (c.suspended || v.accounts[c.Account].GetSuspended())
 }
 

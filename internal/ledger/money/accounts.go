@@ -23,8 +23,9 @@ const (
 
 type account struct {
 	*pb.Account
-	channels    []*pb.Channel
-	withdrawals int
+	// deleted has those of the channels that are, in the order of their last changes.
+	channels, deleted []*pb.Channel
+	withdrawals       int
 }
 
 func (a *account) scope() string { return accountScope + a.Name }

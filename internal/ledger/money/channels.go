@@ -50,8 +50,9 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		return old, nil
 	case old != nil:
 		return nil, Refuse(Taken, "channel %q exists; choose another name, or change its stream key if it is yours", c.Name)
-	case len(s.channels) >= maxChannels || len(s.accounts[c.Account].channels) >= maxChannelsPerAccount:
-		return nil, Refuse(Full, "the limit is %d channels in an account and %d in all", maxChannelsPerAccount, maxChannels)
+	}
+	if err := s.checkRoom(s.accounts[c.Account], c.Name, old); err != nil {
+		return nil, err
 	}
 	if s.upgraded {
 		a, before := s.accounts[c.Account], old
@@ -71,6 +72,7 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
 		s.replaceChannel(old, c)
 	} else {
+		c.Ends = max(c.Ends, s.firstEnds)
 		s.addChannel(c)
 		s.feed.touch(c)
 	}
@@ -102,7 +104,9 @@ func shedUnknown(c *pb.Channel) *pb.Channel {
 func (s *state) addChannel(c *pb.Channel) {
 	s.channels[c.Name] = c
 	a := s.accounts[c.Account]
-	a.channels = append(a.channels, c)
+	if a.channels = append(a.channels, c); c.Deleted {
+		a.deleted = append(a.deleted, c)
+	}
 	s.order(c)
 }
 
@@ -144,8 +148,14 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 }
 
 func (s *state) replaceChannel(old, changed *pb.Channel) {
-	siblings := s.accounts[old.Account].channels
-	s.channels[old.Name], siblings[slices.Index(siblings, old)] = changed, changed
+	a := s.accounts[old.Account]
+	s.channels[old.Name], a.channels[slices.Index(a.channels, old)] = changed, changed
+	if old.Deleted {
+		a.deleted = slices.DeleteFunc(a.deleted, func(c *pb.Channel) bool { return c == old })
+	}
+	if changed.Deleted {
+		a.deleted = append(a.deleted, changed)
+	}
 	s.feed.drop(old)
 	s.feed.touch(changed)
 	s.order(changed)

@@ -78,6 +78,11 @@ type state struct {
 	feed                *feed
 	// debtors points to each debt, by its record's scope.
 	debtors map[string]*uint64
+
+	// These are as in a Snapshot.
+	forgetting       map[string]uint32
+	firstEnds        uint32
+	forgottenVersion uint64
 }
 
 func newState() state {
@@ -98,6 +103,8 @@ func newState() state {
 		lineage:   &moneyv1.Lineage{Present: &pb.Life{}},
 		feed:      newFeed(),
 		debtors:   map[string]*uint64{},
+
+		forgetting: map[string]uint32{},
 	}
 }
 
@@ -200,6 +207,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
+	case *moneyv1.Command_Forget:
+		s.forgetChannels(c.Forget)
+		return nil, nil
 	case *moneyv1.Command_Restore:
 		s.restore()
 		return nil, nil

@@ -8,14 +8,10 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestDeletingAChannelMakesRoomForAnother(t *testing.T) {
 	const symptom, most = "a deleted channel still counts", 100_000
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	w := newWorld(t, shortRules())
 	w.twin = nil
 	named := func(i int) *pb.Channel {
@@ -27,6 +23,9 @@ func TestDeletingAChannelMakesRoomForAnother(t *testing.T) {
 	w.refused(money.Full, as("acme"), named(most))
 	w.must(as("acme"), &pb.UpdateChannelRequest{RequestId: w.id(), Name: named(0).Name, Delete: true})
 	require.NoError(t, w.do(as("acme"), named(most)).Err, symptom)
+	again := named(0)
+	again.StreamKeyHash = key("another")
+	w.refused(money.Full, as("acme"), again)
 }
 
 func TestNobodyTakesANameThatIsYetToBeRedone(t *testing.T) {

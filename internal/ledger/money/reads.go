@@ -156,6 +156,10 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		if r.Version > m.feed.version {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; start again from 0", r.Version, m.feed.version)
 		}
+		missed := r.Version > 0 && r.Version < m.forgottenVersion
+		if missed && r.MaxChannels == 0 {
+			return nil, Refuse(Outlived, "a channel was deleted and forgotten since version %d; start again from 0", r.Version)
+		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom), Paused: m.paused()}
 		if reach := uint32(m.reach()); reach != m.rules.GatewaysPerWorker {
 			reply.Rules = proto.CloneOf(m.rules)
@@ -167,7 +171,9 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			case *pb.Account:
 				reply.Accounts = append(reply.Accounts, record)
 			case *pb.Channel:
-				channels = append(channels, record)
+				if r.Version > 0 || r.MaxChannels == 0 || !record.Deleted { // A gateway that starts has none to delete.
+					channels = append(channels, record)
+				}
 			case *pb.Worker:
 				reply.Workers = append(reply.Workers, record)
 			case *pb.Gateway:
@@ -176,6 +182,14 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 				reply.Engines = append(reply.Engines, record)
 			case *pb.Holder:
 				reply.Revoked = append(reply.Revoked, record)
+			}
+		}
+		if reply.ChannelsLeftOut = missed || r.MaxChannels > 0 && len(channels) > int(r.MaxChannels); reply.ChannelsLeftOut {
+			channels = nil
+		}
+		for _, name := range r.Channels {
+			if c := m.channels[name]; c != nil {
+				channels = append(channels, c)
 			}
 		}
 		return reply, nil

@@ -62,11 +62,16 @@ func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
 func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error {
 	logged := e.GetChannel()
 	old := s.channels[logged.GetName()]
+	// Another account can have had the name only once it was forgotten.
+	forgotten := e.Created && old.GetDeleted() && old.Account != logged.GetAccount()
 	switch {
-	case old == nil && e.Created:
+	case old == nil && e.Created, forgotten:
 		_, err := s.accountFor(redoer, logged.GetAccount(), ownerOrAdmin)
 		if err = cmp.Or(err, CheckName("channel", logged.GetName())); err == nil {
 			err = checkChannel(logged)
+		}
+		if err == nil && forgotten {
+			s.dropRecords([]*pb.Channel{old})
 		}
 		if err == nil {
 			s.addChannel(logged)

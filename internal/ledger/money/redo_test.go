@@ -232,6 +232,7 @@ func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
 		"report":              "voids are logged if a backup may have their book, and tallies once a minute",
 		"backup":              "it is in the backup that follows it",
 		"restore":             "it begins a life",
+		"forget":              "the channels are forgotten again while there are too many",
 		"redo":                "its changes are in their own life's log",
 		"release_withdrawals": "it ends a restore",
 	}

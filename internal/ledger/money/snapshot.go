@@ -35,6 +35,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	if m.upgraded {
 		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
 	}
+	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
 		if _, fixed := change.record.(*pb.Channel); fixed {
@@ -149,6 +150,10 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
+	s.firstEnds, s.forgottenVersion, s.feed.version = snap.FirstEnds, snap.ForgottenVersion, max(s.feed.version, snap.ForgottenVersion)
+	for _, f := range snap.Forgetting {
+		s.forgetting[f.Name] = f.Below
+	}
 	s.findDebtors()
 	s.countActive()
 	for _, runs := range snap.Runs {

@@ -94,6 +94,18 @@ func (s *Server) Bar(channel string, bar playlist.Bar) (applied bool) {
 	return applied
 }
 
+// Forget reports whether this node's copy of a channel's group has dropped it. If not, and the node leads that group, it proposes that.
+func (s *Server) Forget(channel string, below uint64) (gone bool) {
+	g := s.groups[groupOf(channel, len(s.groups))]
+	g.mu.Lock()
+	gone = !g.machine.Remembers(channel, below)
+	g.mu.Unlock()
+	if !gone && leadingTerm(s.node.Status(g.id)) != 0 {
+		g.proposer.submit(caller{}, &playlist.Command{Op: playlist.OpForget, Channel: channel, Bar: playlist.Bar{Ends: below}})
+	}
+	return gone
+}
+
 // Protocol serves gateways' links.
 func (s *Server) Protocol() transport.Protocol {
 	return transport.Protocol{Name: protocolName, Limits: serverLimits, Serve: s.serve}
@@ -238,8 +250,8 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if err != nil {
 			return err
 		}
-		if r.Command.Op == playlist.OpBar {
-			return errors.New("only a ledger node may bar a channel")
+		if r.Command.Op == playlist.OpBar || r.Command.Op == playlist.OpForget {
+			return errors.New("only a ledger node may bar or forget a channel")
 		}
 		if (r.Command.Op == playlist.OpTold) != (conn.Peer().Role == proof.RoleAdmin) {
 			return errors.New("only an admin may say what the webhook was told, and only a gateway may give any other command")

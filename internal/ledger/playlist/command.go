@@ -76,6 +76,8 @@ const (
 	OpTold
 	// OpAnnounce asks for the notices of every broadcast on air that began without asking. It names no channel.
 	OpAnnounce
+	// OpForget passes on the money group's word that it has dropped a deleted channel, whose bar had fewer ends than this one.
+	OpForget
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -117,7 +119,7 @@ type Command struct {
 	Segments   uint32
 	// Decide and Dispute. EarlierUploads is how many before that one have a part of the segment.
 	EarlierUploads uint8
-	// Bar only.
+	// Bar and Forget.
 	Bar Bar
 	// Collect only.
 	Round *Round
@@ -180,6 +182,8 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		canon.U32(c, &cmd.Segments)
 	case OpBar:
 		c.Bool(&cmd.Bar.Fresh)
+	case OpForget:
+		cmd.Bar.Fields(c)
 	case OpCollect:
 		canon.Optional(c, &cmd.Round)
 	case OpReport, OpTold:
@@ -287,7 +291,7 @@ func (cmd *Command) Valid() bool {
 	case OpLease, OpNote, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
-	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar || cmd.Op == OpFinish
+	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar || cmd.Op == OpForget || cmd.Op == OpFinish
 }
 
 // A Batch is one entry of a group's log. With no commands it is a tick.

@@ -116,6 +116,9 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case cmd.Op == OpAnnounce:
 		m.announceAll(out)
 		return Result{}
+	case cmd.Op == OpForget:
+		m.forget(cmd.Channel, cmd.Bar.Ends)
+		return Result{}
 	case cmd.Op == OpReport:
 		m.report(cmd.Channel, cmd.Report)
 		return Result{}

@@ -61,6 +61,7 @@ type Command struct {
 	//	*Command_Redo
 	//	*Command_ReleaseWithdrawals
 	//	*Command_Backup
+	//	*Command_Forget
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -376,6 +377,15 @@ func (x *Command) GetBackup() *v1.BackupRequest {
 	return nil
 }
 
+func (x *Command) GetForget() *Forget {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -499,6 +509,10 @@ type Command_Backup struct {
 	Backup *v1.BackupRequest `protobuf:"bytes,29,opt,name=backup,proto3,oneof"`
 }
 
+type Command_Forget struct {
+	Forget *Forget `protobuf:"bytes,35,opt,name=forget,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -555,6 +569,107 @@ func (*Command_ReleaseWithdrawals) isCommand_Change() {}
 
 func (*Command_Backup) isCommand_Change() {}
 
+func (*Command_Forget) isCommand_Change() {}
+
+// Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
+type Forget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gone          []*Forgetting          `protobuf:"bytes,1,rep,name=gone,proto3" json:"gone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forget) Reset() {
+	*x = Forget{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forget) ProtoMessage() {}
+
+func (x *Forget) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
+func (*Forget) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forget) GetGone() []*Forgetting {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
+// A Forgetting is a name whose record is gone, and which its playlist group may still have.
+type Forgetting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The ends of its channel and its account added up to less.
+	Below         uint32 `protobuf:"varint,2,opt,name=below,proto3" json:"below,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forgetting) Reset() {
+	*x = Forgetting{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forgetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forgetting) ProtoMessage() {}
+
+func (x *Forgetting) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forgetting.ProtoReflect.Descriptor instead.
+func (*Forgetting) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Forgetting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Forgetting) GetBelow() uint32 {
+	if x != nil {
+		return x.Below
+	}
+	return 0
+}
+
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -571,7 +686,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +698,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[1]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +711,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{1}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Caller) GetKey() []byte {
@@ -643,7 +758,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +770,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +783,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 type Join struct {
@@ -681,7 +796,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +808,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +821,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -737,7 +852,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +864,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +877,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -805,7 +920,7 @@ type Lodging struct {
 
 func (x *Lodging) Reset() {
 	*x = Lodging{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +932,7 @@ func (x *Lodging) String() string {
 func (*Lodging) ProtoMessage() {}
 
 func (x *Lodging) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +945,7 @@ func (x *Lodging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
 func (*Lodging) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lodging) GetRequest() *v1.LodgeRequest {
@@ -872,16 +987,21 @@ type Snapshot struct {
 	// A command of version 4 has been applied.
 	Upgraded bool `protobuf:"varint,17,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
 	// The ids of fundings and withdrawals.
-	Transfers     []*Requests `protobuf:"bytes,18,rep,name=transfers,proto3" json:"transfers,omitempty"`
-	RoundUnixMs   int64       `protobuf:"varint,19,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
-	Lineage       *Lineage    `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transfers   []*Requests   `protobuf:"bytes,18,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	RoundUnixMs int64         `protobuf:"varint,19,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
+	Lineage     *Lineage      `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Forgetting  []*Forgetting `protobuf:"bytes,30,rep,name=forgetting,proto3" json:"forgetting,omitempty"`
+	// What a channel under a new name begins with. It is more than any forgotten channel had.
+	FirstEnds uint32 `protobuf:"varint,31,opt,name=first_ends,json=firstEnds,proto3" json:"first_ends,omitempty"`
+	// The newest version of a record that is forgotten.
+	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1013,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1026,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1049,6 +1169,27 @@ func (x *Snapshot) GetLineage() *Lineage {
 	return nil
 }
 
+func (x *Snapshot) GetForgetting() []*Forgetting {
+	if x != nil {
+		return x.Forgetting
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFirstEnds() uint32 {
+	if x != nil {
+		return x.FirstEnds
+	}
+	return 0
+}
+
+func (x *Snapshot) GetForgottenVersion() uint64 {
+	if x != nil {
+		return x.ForgottenVersion
+	}
+	return 0
+}
+
 // A Lineage says which changes of which change logs a ledger has.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1074,7 +1215,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1227,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1240,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -1181,7 +1322,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1334,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1347,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -1256,7 +1397,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1409,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1422,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1406,7 +1547,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1559,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1572,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -1472,7 +1613,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1625,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1638,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1525,7 +1666,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1678,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1691,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1584,7 +1725,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1737,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1750,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -1694,7 +1835,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1847,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1860,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -1747,7 +1888,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1900,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1913,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -1799,7 +1940,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1952,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1965,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -1856,7 +1997,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2009,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2022,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -1916,7 +2057,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xe2\x0e\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x96\x0f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -1951,8 +2092,15 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x12-\n" +
 	"\x04redo\x18\x1b \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
 	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawals\x123\n" +
-	"\x06backup\x18\x1d \x01(\v2\x19.tombola.v1.BackupRequestH\x00R\x06backupB\b\n" +
-	"\x06change\"\x84\x01\n" +
+	"\x06backup\x18\x1d \x01(\v2\x19.tombola.v1.BackupRequestH\x00R\x06backup\x122\n" +
+	"\x06forget\x18# \x01(\v2\x18.tombola.money.v1.ForgetH\x00R\x06forgetB\b\n" +
+	"\x06change\":\n" +
+	"\x06Forget\x120\n" +
+	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
+	"\n" +
+	"Forgetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05below\x18\x02 \x01(\rR\x05below\"\x84\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x18\n" +
@@ -1971,7 +2119,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xda\x06\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xe4\a\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -1993,7 +2141,13 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\bupgraded\x18\x11 \x01(\bR\bupgraded\x128\n" +
 	"\ttransfers\x18\x12 \x03(\v2\x1a.tombola.money.v1.RequestsR\ttransfers\x12\"\n" +
 	"\rround_unix_ms\x18\x13 \x01(\x03R\vroundUnixMs\x123\n" +
-	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\xbf\x04\n" +
+	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\x12<\n" +
+	"\n" +
+	"forgetting\x18\x1e \x03(\v2\x1c.tombola.money.v1.ForgettingR\n" +
+	"forgetting\x12\x1d\n" +
+	"\n" +
+	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
+	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xbf\x04\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2068,134 +2222,139 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
-	(*Caller)(nil),                       // 1: tombola.money.v1.Caller
-	(*Restore)(nil),                      // 2: tombola.money.v1.Restore
-	(*Join)(nil),                         // 3: tombola.money.v1.Join
-	(*Claim)(nil),                        // 4: tombola.money.v1.Claim
-	(*Lodging)(nil),                      // 5: tombola.money.v1.Lodging
-	(*Snapshot)(nil),                     // 6: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 7: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 8: tombola.money.v1.Convict
-	(*Record)(nil),                       // 9: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 10: tombola.money.v1.OperatorState
-	(*Runs)(nil),                         // 11: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 12: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 13: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 14: tombola.money.v1.Requests
-	(*Lineage_Stamp)(nil),                // 15: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 16: tombola.money.v1.Lineage.StampsEntry
-	(*Convict_Refund)(nil),               // 17: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 18: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 19: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 20: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 21: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 22: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 23: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 24: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 25: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 26: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 27: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 28: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 29: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 30: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 31: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 32: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 33: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 34: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 35: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 36: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 37: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 38: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 39: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 40: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 41: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 42: tombola.v1.BackupRequest
-	(*v1.JoinWorkerRequest)(nil),         // 43: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 44: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 45: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 46: tombola.v1.Stub
-	(*v1.Life)(nil),                      // 47: tombola.v1.Life
-	(v1.Worker_Standing)(0),              // 48: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 49: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 50: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 51: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 52: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 53: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 54: tombola.v1.Day
-	(*v1.Book)(nil),                      // 55: tombola.v1.Book
+	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
+	(*Forgetting)(nil),                   // 2: tombola.money.v1.Forgetting
+	(*Caller)(nil),                       // 3: tombola.money.v1.Caller
+	(*Restore)(nil),                      // 4: tombola.money.v1.Restore
+	(*Join)(nil),                         // 5: tombola.money.v1.Join
+	(*Claim)(nil),                        // 6: tombola.money.v1.Claim
+	(*Lodging)(nil),                      // 7: tombola.money.v1.Lodging
+	(*Snapshot)(nil),                     // 8: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 9: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 10: tombola.money.v1.Convict
+	(*Record)(nil),                       // 11: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 12: tombola.money.v1.OperatorState
+	(*Runs)(nil),                         // 13: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 14: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 15: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 16: tombola.money.v1.Requests
+	(*Lineage_Stamp)(nil),                // 17: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 18: tombola.money.v1.Lineage.StampsEntry
+	(*Convict_Refund)(nil),               // 19: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 20: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 21: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 22: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 23: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 24: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 25: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 26: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 27: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 28: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 29: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 30: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 31: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 32: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 33: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 34: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 35: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 36: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 37: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 38: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 39: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 40: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 41: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 42: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 43: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 44: tombola.v1.BackupRequest
+	(*v1.JoinWorkerRequest)(nil),         // 45: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 46: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 47: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 48: tombola.v1.Stub
+	(*v1.Life)(nil),                      // 49: tombola.v1.Life
+	(v1.Worker_Standing)(0),              // 50: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 51: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 52: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 53: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 54: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 55: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 56: tombola.v1.Day
+	(*v1.Book)(nil),                      // 57: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
-	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	19, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	20, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	21, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	22, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	23, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	24, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	25, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	26, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	27, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	28, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	29, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	3,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	30, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	4,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	31, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	32, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	33, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	34, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	5,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	35, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	36, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	37, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	38, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	39, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	2,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	40, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	41, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	42, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
-	43, // 29: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	44, // 30: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	45, // 31: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	19, // 32: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	9,  // 33: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	10, // 34: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	11, // 35: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	12, // 36: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	13, // 37: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	31, // 38: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	14, // 39: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	20, // 40: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	46, // 41: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	8,  // 42: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	14, // 43: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	7,  // 44: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	47, // 45: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	47, // 46: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	16, // 47: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	13, // 48: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	17, // 49: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	48, // 50: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	49, // 51: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	25, // 52: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	50, // 53: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	51, // 54: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	52, // 55: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	35, // 56: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	53, // 57: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	54, // 58: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	18, // 59: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	55, // 60: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	15, // 61: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	32, // 62: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
+	21, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	22, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	23, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	24, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	25, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	26, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	27, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	28, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	29, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	30, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	31, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	5,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	32, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	6,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	33, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	34, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	35, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	36, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	7,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	37, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	38, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	39, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	40, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	41, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	42, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	43, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	44, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
+	2,  // 30: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	45, // 31: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	46, // 32: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	47, // 33: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	21, // 34: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	11, // 35: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	12, // 36: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	13, // 37: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	14, // 38: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	15, // 39: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	33, // 40: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	16, // 41: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	22, // 42: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	48, // 43: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	10, // 44: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	16, // 45: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	9,  // 46: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 47: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	49, // 48: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	49, // 49: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	18, // 50: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	15, // 51: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	19, // 52: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	50, // 53: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	51, // 54: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	27, // 55: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	52, // 56: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	53, // 57: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	54, // 58: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	37, // 59: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	55, // 60: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	56, // 61: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	20, // 62: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	57, // 63: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 64: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	34, // 65: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2232,9 +2391,10 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Redo)(nil),
 		(*Command_ReleaseWithdrawals)(nil),
 		(*Command_Backup)(nil),
+		(*Command_Forget)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[1].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tombola_money_v1_money_proto_msgTypes[11].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -2242,7 +2402,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[13].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[15].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -2253,7 +2413,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,200 @@
+package registry
+
+import (
+	"container/list"
+	"context"
+	"sync"
+
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
+)
+
+const (
+	// channelBytes is the memory of a channel with the largest ladder.
+	channelBytes = 2 << 10
+	// These keep the names in one read within what the ledger takes in a call.
+	mostSending, mostAsked = 32 << 10, 16 << 10
+)
+
+// A shelf has every channel of the network for as long as they fit. Past that it drops the idle ones that it has had longest,
+// and asks the ledger for a channel when somebody wants it.
+type shelf struct {
+	most int
+	// sending gives out the places that are never dropped. When they run out, the account that has the most loses one.
+	sending *connlimit.Limiter
+
+	mu      sync.RWMutex
+	held    map[string]*heldChannel
+	idle    list.List // of *heldChannel, oldest first
+	wanted  map[string]*want
+	partial bool
+	// dropped waits for the next Update.
+	dropped []string
+}
+
+// A heldChannel has either a place among the idle or a slot among the sending.
+type heldChannel struct {
+	*Channel
+	place *list.Element
+	slot  *connlimit.Slot
+}
+
+// A want counts the callers that look for one name. Once it is answered, the shelf has that channel if the ledger does.
+type want struct {
+	callers  int
+	answered bool
+}
+
+func newShelf(bytes int) *shelf {
+	most := bytes / channelBytes
+	return &shelf{most: most, sending: connlimit.New("channels", min(most/2, mostSending)), held: map[string]*heldChannel{}, wanted: map[string]*want{}}
+}
+
+// Want has the next read bring a channel, and keeps it until done is called. It does not wait: Refresh does.
+func (d *Registry) Want(name string) (done func()) {
+	s := d.channels
+	if money.CheckName("channel", name) != nil {
+		return func() {}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.wanted[name] == nil {
+		s.wanted[name] = new(want)
+	}
+	w := s.wanted[name]
+	w.callers++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if w.callers--; w.callers == 0 {
+			delete(s.wanted, name)
+		}
+	}
+}
+
+// Knows reports whether what Channel says of a name is provably under MaxAge old. If not all channels fit, that takes a Want.
+func (d *Registry) Knows(name string) bool {
+	s := d.channels
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	w := s.wanted[name]
+	return d.Fresh() && (!s.partial || s.held[name] != nil || w != nil && w.answered || money.CheckName("channel", name) != nil)
+}
+
+// MayExist reports false only for a channel that the ledger did not have at the call.
+func (d *Registry) MayExist(ctx context.Context, name string) bool {
+	if d.Channel(name) != nil || !d.Fresh() {
+		return true
+	}
+	defer d.Want(name)()
+	d.Refresh(ctx) // It may be moments old, and already showing at another gateway.
+	return d.Channel(name) != nil || !d.Knows(name)
+}
+
+// Keep says that a sender has just shown a channel's key. Neither viewers nor other channels' changes can then push it out.
+func (d *Registry) Keep(name string) {
+	s := d.channels
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h := s.held[name]; h != nil {
+		s.unplace(h)
+		// Only this call evicts, so the lock is held.
+		h.slot = s.sending.Acquire(h.Account, func() { h.slot, h.place = nil, s.idle.PushBack(h) })
+	}
+}
+
+func (s *shelf) unplace(h *heldChannel) {
+	if h.slot != nil {
+		h.slot.Release()
+	} else {
+		s.idle.Remove(h.place)
+	}
+	h.slot, h.place = nil, nil
+}
+
+func (s *shelf) drop(h *heldChannel) {
+	s.unplace(h)
+	delete(s.held, h.name)
+	s.dropped = append(s.dropped, h.name)
+}
+
+// unanswered returns wanted names for the next read.
+func (s *shelf) unanswered() (names []string) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for name, w := range s.wanted {
+		if !w.answered && len(names) < mostAsked {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// startOver drops the idle channels, whose changes have been missed. It returns the names of the rest.
+func (s *shelf) startOver() (names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.partial = true; s.idle.Len() > 0; {
+		s.drop(s.idle.Front().Value.(*heldChannel))
+	}
+	for _, w := range s.wanted {
+		w.answered = false
+	}
+	for name := range s.held {
+		names = append(names, name)
+	}
+	return names
+}
+
+// take stores the channels of a read that asked for these names, and notes in u what must end. The accounts have just been suspended.
+func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bool, u *Update) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	came := make(map[string]bool, len(channels))
+	for _, c := range channels {
+		came[c.name] = true
+		s.put(c, u)
+	}
+	for _, name := range asked {
+		if h := s.held[name]; h != nil && !came[name] { // It was deleted, and has been forgotten.
+			u.Ended = append(u.Ended, name)
+			s.drop(h)
+		}
+		if w := s.wanted[name]; w != nil {
+			w.answered = true
+		}
+	}
+	if len(accounts) > 0 {
+		for name, h := range s.held {
+			if accounts[h.Account] {
+				u.Ended = append(u.Ended, name)
+			}
+		}
+	}
+	for next := s.idle.Front(); next != nil && len(s.held) > s.most; {
+		h := next.Value.(*heldChannel)
+		if next = next.Next(); s.wanted[h.name] == nil {
+			s.partial = true
+			s.drop(h)
+		}
+	}
+	u.Dropped, s.dropped = s.dropped, nil
+}
+
+func (s *shelf) put(c *Channel, u *Update) {
+	h := s.held[c.name]
+	switch {
+	case h == nil && c.deleted:
+		return
+	case h == nil:
+		h = new(heldChannel)
+		s.held[c.name], h.place = h, s.idle.PushBack(h)
+	case h.ends != c.ends:
+		u.Ended = append(u.Ended, c.name)
+	case h.StreamKeyHash != c.StreamKeyHash:
+		u.Rotated = append(u.Rotated, c.name)
+	}
+	if h.Channel = c; c.deleted {
+		s.drop(h)
+	}
+}
