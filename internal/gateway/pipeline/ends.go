@@ -14,6 +14,9 @@ import (
 
 // This file ends the broadcasts that the ledger says must end.
 
+// orderTime lets a ledger node pass an order on to the playlist group.
+const orderTime = 100 * time.Millisecond
+
 var (
 	errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's staff", ingest.ErrUnauthorized)
 	errStopped   = ingest.Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
@@ -36,6 +39,8 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 	}
 	if len(causes) > 0 {
 		intake.SendAway(func(channel string) error { return causes[channel] })
+		// Their segments that have ended would be retried, hedged and checked until their deadlines.
+		time.AfterFunc(orderTime, func() { p.Playlists.Recheck(func(channel string) bool { return causes[channel] != nil }) })
 	}
 	for _, channel := range update.Rotated {
 		p.stopBroadcast(channel)

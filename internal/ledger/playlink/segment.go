@@ -192,6 +192,30 @@ func (cl *Claim) Sure() bool {
 // Lost is closed once the group has said, in the background, that the position is decided or is not this gateway's to take.
 func (cl *Claim) Lost() <-chan struct{} { return cl.lost }
 
+// Recheck has each claim on some channels ask whether its position still stands. The group tells no gateway of a gap that an order has made.
+func (c *Client) Recheck(of func(channel string) bool) {
+	for _, g := range c.groups {
+		g.claimsMu.Lock()
+		for at, claims := range g.claims {
+			for _, cl := range claims {
+				if of(at.channel) {
+					cl.recheck()
+				}
+			}
+		}
+		g.claimsMu.Unlock()
+	}
+}
+
+func (cl *Claim) recheck() {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	if !cl.asked.IsZero() {
+		cl.mustOpen = true
+		cl.confirm()
+	}
+}
+
 // confirm needs cl.mu.
 func (cl *Claim) confirm() {
 	if cl.confirming {

@@ -209,3 +209,28 @@ func TestAReadAtTheDeadlineShowsTheGap(t *testing.T) {
 		}
 	})
 }
+
+func TestAClaimLearnsThatAnOrderHasMadeItsPositionAGap(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c, a, _ := underOneLeader(t)
+		a.start("c", 1)
+		began := time.Now()
+		claim := a.whole(a.ctx(), source("c", 1, 0), began)
+		defer claim.Close()
+		_, err := claim.Take(a.ctx())
+		require.NoError(t, err)
+		lostAfterRecheck := func() bool {
+			a.Recheck(func(channel string) bool { return channel == "c" })
+			select {
+			case <-claim.Lost():
+				return true
+			case <-time.After(time.Second):
+				return false
+			}
+		}
+		require.False(t, lostAfterRecheck(), "the order was for an earlier broadcast")
+		c.until("the order is applied", func() bool { return c.leader("c").run.Load().server.Bar("c", playlist.Bar{Ends: 1, Suspended: true}) })
+		require.True(t, lostAfterRecheck())
+		require.Less(t, time.Since(began), playlist.Deadline)
+	})
+}
