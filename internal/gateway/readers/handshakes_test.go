@@ -4,6 +4,7 @@ import (
 	"crypto/rsa"
 	"math/big"
 	"net"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,7 +119,7 @@ func TestACallerThatOutwaitsACrowdIsServedAndNoneThatHasLeft(t *testing.T) {
 		time.Sleep(patient)
 		dial(new(caller))
 		dial(new(caller))
-		require.True(t, accept() == uploader || accept() == uploader)
+		require.True(t, slices.Contains([]net.Conn{accept(), accept()}, net.Conn(uploader)))
 	})
 }
 
@@ -131,7 +132,7 @@ func TestASendersAddressGoesAheadOfACrowdFromManyOthers(t *testing.T) {
 				uploader := &caller{host: 255}
 				dial(uploader)
 				dial(&caller{host: byte(i + 1)})
-				require.True(t, accept() == uploader || accept() == uploader)
+				require.True(t, slices.Contains([]net.Conn{accept(), accept()}, net.Conn(uploader)))
 			}
 		}
 	})
