@@ -148,11 +148,12 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
 		return err
 	}
 	c, err := p.channel(s.Channel, s.Delegated)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	} else if !p.Registry.Fresh() {
+	case !p.Registry.Fresh():
 		return errOutOfTouch
-	} else if p.Registry.Paused() {
+	case p.Registry.Paused():
 		return errPaused
 	}
 	if s.Delegated && !c.Adds(proof.SourceRendition) {
