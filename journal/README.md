@@ -215,8 +215,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 |---|---|
 | [accused-siblings-listed](accused-siblings-listed.md) | An accused worker's other renditions were listed unchecked |
 | [accused-takes-bond-back](accused-takes-bond-back.md) | An accused cheat could take its bond back while no referee ran |
+| [added-node-gets-no-disputes](added-node-gets-no-disputes.md) | Disputes were not filed with a ledger node that had been added |
 | [api-call-lands-after-its-repeat](api-call-lands-after-its-repeat.md) | A call that had timed out was made after its repeat |
-| [api-odd-input](api-odd-input.md) | Four odd inputs got the wrong answer from the API |
+| [api-odd-input](api-odd-input.md) | Five odd inputs got the wrong answer from the API |
 | [audio-under-another-id](audio-under-another-id.md) | Audio that the PMT listed under another id was silent |
 | [balancer-cuts-draining-encoder](balancer-cuts-draining-encoder.md) | The manual's balancer cut the encoders of a draining gateway |
 | [boasting-pair-captures-checks](boasting-pair-captures-checks.md) | Two workers that overstated their speed got a channel's jobs and all their checks |
@@ -229,7 +230,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [burst-takes-channel](burst-takes-channel.md) | A stream over its cap took the channel, or escaped the cap |
 | [cache-503-without-cors](cache-503-without-cors.md) | A cached 503 lost its headers |
 | [cache-key-poisoning](cache-key-poisoning.md) | One client's odd URL was served to every viewer |
-| [channels-are-kept-for-ever](channels-are-kept-for-ever.md) | Open: deleted channels count for ever, and idle ones lie outside `memory_mb` |
+| [cancel-unread-behind-trailer](cancel-unread-behind-trailer.md) | A starved worker finished jobs that had long been cancelled |
+| [capped-publisher-falls-behind](capped-publisher-falls-behind.md) | A cap on the bitrate put a publisher seconds behind |
+| [channels-are-kept-for-ever](channels-are-kept-for-ever.md) | Deleted channels counted for ever, and idle ones lay outside `memory_mb` |
 | [chunk-time-blames-workers](chunk-time-blames-workers.md) | A sender's word on its chunks could have workers blamed |
 | [console-false-sentences](console-false-sentences.md) | The console's false sentences |
 | [console-prices-by-a-guess](console-prices-by-a-guess.md) | The console named the wrong account as running dry |
@@ -242,6 +245,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [deleted-channel-comes-back](deleted-channel-comes-back.md) | A deleted channel came back with its key |
 | [dev-kills-its-ledger](dev-kills-its-ledger.md) | On a busy machine, `tombola dev` killed a ledger node as it stopped |
 | [dev-overwrites-admin-key](dev-overwrites-admin-key.md) | `tombola dev` overwrote a real network's admin key |
+| [dispute-lost-with-every-node](dispute-lost-with-every-node.md) | An open dispute was lost if every ledger node was replaced |
 | [dispute-starves](dispute-starves.md) | A large dispute never reached a referee |
 | [documents-disagreed](documents-disagreed.md) | The documents disagreed in thirteen places |
 | [dropped-encoder-blamed](dropped-encoder-blamed.md) | A gateway hung up on encoders, and the console then blamed them |
@@ -251,6 +255,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [empty-http-listens-everywhere](empty-http-listens-everywhere.md) | An empty `gateway.http` listened on every interface |
 | [empty-node-revives-old-history](empty-node-revives-old-history.md) | An empty node brought the ledger from before a restore back to life |
 | [end-misses-a-broadcast](end-misses-a-broadcast.md) | `end` missed some senders, and stopped others |
+| [ended-uploader-goes-on](ended-uploader-goes-on.md) | An uploader that was ended went on, and threw its successor off |
 | [events-through-restore](events-through-restore.md) | Events through a restore |
 | [evidence-lost](evidence-lost.md) | A dispute was lost with its gateway, or after 30 s |
 | [evidence-not-copied](evidence-not-copied.md) | A ledger node that was replaced got no evidence |
@@ -270,44 +275,59 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [gap-without-event](gap-without-event.md) | Gaps made no event, and other events died with a gateway |
 | [gateway-pause-blamed-on-encoders](gateway-pause-blamed-on-encoders.md) | A gateway's pause was put down to its encoders |
 | [gateway-pause-ejects-workers](gateway-pause-ejects-workers.md) | A gateway that was paused for 4 s ejected its workers |
+| [handed-in-result-finds-account-dry](handed-in-result-finds-account-dry.md) | A result that was handed in late went unpaid if its account had run dry |
 | [hang-up-test-failed-once](hang-up-test-failed-once.md) | The test of a publisher that hangs up failed once |
+| [hedges-fed-a-backlog](hedges-fed-a-backlog.md) | Hedges fed the backlog of a fleet that barely fitted |
 | [held-picture-repeats-captions](held-picture-repeats-captions.md) | A held picture repeated its captions |
 | [honest-accused-for-a-day](honest-accused-for-a-day.md) | Disputes without evidence had honest work bought twice for a day |
+| [https-buries-uploader](https-buries-uploader.md) | Viewers took uploaders by HTTPS off the air |
 | [https-port-memory](https-port-memory.md) | Unfinished handshakes took a gateway past its memory |
 | [https-upload-sent-to-http](https-upload-sent-to-http.md) | An upload by HTTPS was redirected to plain HTTP |
 | [idle-fleet-refuses-for-good](idle-fleet-refuses-for-good.md) | One grainy source made an idle fleet refuse plain ones for good |
 | [idle-worker-closes-admission](idle-worker-closes-admission.md) | Idle workers that overstated their capacity closed admission |
+| [jobs-after-a-suspension](jobs-after-a-suspension.md) | Jobs started up to 4 s after a suspension |
+| [jumps-in-pauses](jumps-in-pauses.md) | A jump of the clock in or near a pause lost frames |
 | [killed-search-frees-cheat](killed-search-frees-cheat.md) | A referee's killed ffmpeg counted as damage, and freed the cheat |
 | [large-command-causes-elections](large-command-causes-elections.md) | A large command caused elections for ever on a slow link |
+| [last-call-splits-a-ladder](last-call-splits-a-ladder.md) | A segment that ended late was listed with one of the four renditions that were paid for |
 | [lasts-counts-spent-escrow](lasts-counts-spent-escrow.md) | "Lasts" counted money that was spent |
 | [late-gaps](late-gaps.md) | Gaps came after their 6 s |
+| [late-result-or-copy](late-result-or-copy.md) | A result after its listing: work, or a copy? |
 | [late-track-loses-frames](late-track-loses-frames.md) | A track's first long lateness loses its frames |
+| [leader-on-a-full-link](leader-on-a-full-link.md) | A leader whose link is full keeps the lead |
 | [leads-in-checks](leads-in-checks.md) | Four leads in checks, from reading |
+| [leads-in-clients](leads-in-clients.md) | Leads from the tests of clients |
 | [leap-among-b-frames](leap-among-b-frames.md) | A leap at a B-frame lost the rest of its GOP |
 | [ledger-wait-booked-as-compute](ledger-wait-booked-as-compute.md) | A pause of the ledger was put down to workers |
 | [link-port-memory](link-port-memory.md) | Strangers on a gateway's link port took 1 GiB |
 | [listing-commits-after-finding](listing-commits-after-finding.md) | A listing committed after its own check had failed |
 | [live-gateway-taken-for-gone](live-gateway-taken-for-gone.md) | A gateway with two links to a leader was taken for gone |
 | [lone-gateway-lists-one-copy](lone-gateway-lists-one-copy.md) | A gateway whose peers were absent listed with one copy |
+| [lone-uploader-fenced](lone-uploader-fenced.md) | A lone uploader got 409 after a pause of the ledger |
+| [long-heads-on-node-ports](long-heads-on-node-ports.md) | A head could have thousands of lines on the ledger's port, the link's and the console's |
 | [lost-disk-while-adding-third-node](lost-disk-while-adding-third-node.md) | One crash and one lost disk lost fundings while a third node was added |
 | [low-cap-closes-admission](low-cap-closes-admission.md) | An account with a low rate cap had other accounts refused |
 | [lower-rate-declines-jobs](lower-rate-declines-jobs.md) | An operator that lowered its rate had its own worker decline jobs |
 | [member-order-ignored](member-order-ignored.md) | The order of `--member` was ignored |
+| [moved-encoder-loses-segment-to-cap](moved-encoder-loses-segment-to-cap.md) | An encoder that moved lost a segment to its channel's cap |
 | [negative-offsets](negative-offsets.md) | Negative composition offsets lost and bunched pictures |
 | [old-disk-of-grown-ledger](old-disk-of-grown-ledger.md) | A ledger that was grown from one node split on an old disk |
 | [old-key-fences-new-encoder](old-key-fences-new-encoder.md) | An encoder with a rotated key threw the new one off |
 | [old-name-escapes-limits](old-name-escapes-limits.md) | A deleted name escaped staff's limits |
+| [one-address-takes-handshakes](one-address-takes-handshakes.md) | One address could take every HTTPS handshake |
 | [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
 | [orientation-lapses](orientation-lapses.md) | A picture turned back after its third keyframe |
 | [paid-for-and-not-listed](paid-for-and-not-listed.md) | Work that is paid for can become a gap |
 | [paid-segment-refused-for-memory](paid-segment-refused-for-memory.md) | An encoder's segment could be refused for memory after it was mostly paid for |
 | [parameter-set-lost-with-its-frame](parameter-set-lost-with-its-frame.md) | A parameter set was lost with the frame that brought it |
 | [pause-drops-encoders](pause-drops-encoders.md) | A gateway that woke from a pause dropped its encoders as idle |
+| [paused-ledger-admits-broadcasts](paused-ledger-admits-broadcasts.md) | A paused ledger let encoders on air, with only gaps |
 | [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
 | [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
 | [player-sound-only-misses-a-broadcast](player-sound-only-misses-a-broadcast.md) | On "Sound only", the player missed a broadcast without sound |
 | [player-stops-at-a-4xx](player-stops-at-a-4xx.md) | The player stopped at a proxy's refusal, though other gateways had the video |
+| [positions-of-a-cut-off-gateway](positions-of-a-cut-off-gateway.md) | A cut-off gateway's last segments got no gap |
 | [publisher-floods-own-uplink](publisher-floods-own-uplink.md) | After one dip, a publisher flooded its own uplink for good |
 | [publisher-hides-why-start-failed](publisher-hides-why-start-failed.md) | A publisher did not say why it could not start |
 | [publisher-https-dead-connection](publisher-https-dead-connection.md) | Over HTTPS, a publisher never replaced a silent connection |
@@ -322,9 +342,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [redo-hides-short](redo-hides-short.md) | A second redo hid a short withdrawal |
 | [redo-late-file-out-of-order](redo-late-file-out-of-order.md) | A change log that was found late undid later changes |
 | [redo-repeat-deletes-channel](redo-repeat-deletes-channel.md) | A repeated redo deleted a new channel |
+| [redo-stuck-after-two-empty-disks](redo-stuck-after-two-empty-disks.md) | After a recovery from two empty folders, `redo` refused every log |
 | [redone-changes-not-logged](redone-changes-not-logged.md) | What a redo had made was in no new change log |
+| [referee-disk-delays-ban](referee-disk-delays-ban.md) | A referee whose disk stalled banned nobody |
 | [referee-unit-lacks-path](referee-unit-lacks-path.md) | The referee's unit did not find the recommended ffmpeg |
 | [referees-cut-caught-nobody](referees-cut-caught-nobody.md) | A test of bans sometimes had nobody to ban |
+| [refused-edits-use-allowance](refused-edits-use-allowance.md) | Edits that a node sent on to the leader used up their owner's allowance |
 | [refused-encoder-fences](refused-encoder-fences.md) | A sender that was refused still took the channel off air |
 | [refused-position-became-a-gap](refused-position-became-a-gap.md) | The first segment after funds returned became a gap |
 | [refused-uploader-ends-broadcast](refused-uploader-ends-broadcast.md) | A refused uploader closed the first one's playlist |
@@ -339,6 +362,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [restore-forfeits-overturned-bond](restore-forfeits-overturned-bond.md) | A restored ledger forfeited a bond that staff had given back |
 | [restore-forgets-bans](restore-forgets-bans.md) | A restore let a convicted cheat back in |
 | [restore-reverts-engines-and-caps](restore-reverts-engines-and-caps.md) | A restore put back engines, caps and settings in silence |
+| [restore-shrinks-refund](restore-shrinks-refund.md) | After a restore, a cheat's payers got no refund |
 | [restore-splits-ledger](restore-splits-ledger.md) | A node that missed a restore joined it, and the ledger split |
 | [result-not-handed-in](result-not-handed-in.md) | Two kinds of result were never handed in on the next link |
 | [retired-keys-starve-gateways](retired-keys-starve-gateways.md) | Retired and banned keys made a small fleet look large |
@@ -359,7 +383,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [sick-referee-makes-gaps](sick-referee-makes-gaps.md) | A referee whose engine failed turned good segments into gaps |
 | [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
 | [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
-| [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convict nobody |
+| [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
 | [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
 | [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |
 | [srt-lost-handshake-reply](srt-lost-handshake-reply.md) | One lost packet failed an SRT handshake |
@@ -367,22 +391,25 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [srt-timeout-taken-for-finish](srt-timeout-taken-for-finish.md) | An SRT caller that timed out closed its playlist |
 | [stale-rtmp](stale-rtmp.md) | A woken gateway started a broadcast from a closed RTMP connection |
 | [stale-srt](stale-srt.md) | A woken gateway started a broadcast from a dead SRT connection |
-| [stale-uploads-reopen](stale-uploads-reopen.md) | A woken gateway listed uploads a second time |
 | [stale-uploads](stale-uploads.md) | A woken gateway listed old uploads after new ones |
+| [stale-uploads-reopen](stale-uploads-reopen.md) | A woken gateway listed uploads a second time |
 | [statement-after-redo](statement-after-redo.md) | After a redo, an operator's statement calls its prizes luck |
+| [statement-under-the-wrong-day](statement-under-the-wrong-day.md) | A leader's wrong clock filed operators' pay under the wrong day |
 | [status-says-earned-0](status-says-earned-0.md) | Without the ledger, `worker status` said that it had earned 0 |
 | [stop-leaves-tickets](stop-leaves-tickets.md) | A gateway that stopped cleanly left a vanished worker's tickets standing |
 | [stream-key-in-health](stream-key-in-health.md) | A mistyped upload URL showed the stream key in health and logs |
 | [task-arrives-after-ban](task-arrives-after-ban.md) | A task could reach a worker over 10 s after its ban |
 | [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
+| [unfiled-evidence-outside-memory](unfiled-evidence-outside-memory.md) | Evidence that was not yet filed lay outside `memory_mb` |
 | [unknown-fields-bloat](unknown-fields-bloat.md) | An owner grew every node with fields that no build knows |
 | [unread-lists-fill-ledger](unread-lists-fill-ledger.md) | An owner that read no answers filled the leader's memory |
 | [unused-channel-hangs-ledger](unused-channel-hangs-ledger.md) | A channel that never broadcast hung every ledger node |
 | [upgrade-drops-caps](upgrade-drops-caps.md) | An upgrade did not carry a channel's caps over to its account |
 | [upgrade-splits-revisions](upgrade-splits-revisions.md) | After an upgrade, replicas counted a playlist's revisions differently |
-| [upload-bought-twice-after-a-pause](upload-bought-twice-after-a-pause.md) | An upload is bought twice when its gateway pauses |
+| [upload-bought-twice-after-a-pause](upload-bought-twice-after-a-pause.md) | An upload was bought twice when its gateway paused |
 | [upload-drain-false-200](upload-drain-false-200.md) | A drain cut an upload short, and its retry got 200 |
 | [upload-endlist-ignored](upload-endlist-ignored.md) | An uploaded `EXT-X-ENDLIST` got 200 and ended nothing |
+| [upload-ends-in-stray](upload-ends-in-stray.md) | A stray timestamp at an upload's end lost seconds of the stream |
 | [upload-fates](upload-fates.md) | What became of an upload |
 | [upload-fenced-takes-back](upload-fenced-takes-back.md) | A replaced uploader took the channel back |
 | [upload-remainder-lost](upload-remainder-lost.md) | Frames of an upload that got 200 were never listed |
@@ -399,11 +426,15 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [upload-streamed-retry-refused](upload-streamed-retry-refused.md) | The retry of a listed upload was refused where it had failed |
 | [usage-under-the-wrong-hour](usage-under-the-wrong-hour.md) | A leader with a wrong clock filed usage under the wrong hour |
 | [verdict-dropped-in-restore](verdict-dropped-in-restore.md) | A restore dropped a verdict on a worker that had joined since the backup |
+| [verdict-dropped-on-a-new-engine](verdict-dropped-on-a-new-engine.md) | A restore dropped a verdict on an engine that was approved since the backup |
 | [verify-https-pause](verify-https-pause.md) | Over HTTPS, `verify` failed a sound channel when its gateway paused |
 | [verify-passes-unsigned-media](verify-passes-unsigned-media.md) | `tombola verify` passed a channel that played forged media |
 | [void-ticket-wins-after-restore](void-ticket-wins-after-restore.md) | A ticket that had been voided could win after a restore |
+| [votes-split-again](votes-split-again.md) | Votes split again and again |
 | [way-back-forgets](way-back-forgets.md) | After a way back, a redo made nothing and found no problem |
+| [webhook-failing-sticks](webhook-failing-sticks.md) | One refused event left an alert firing |
 | [webhook-https-dead-connection](webhook-https-dead-connection.md) | One silent connection to the auth webhook refused every broadcast |
 | [webhook-one-event-blocks-all](webhook-one-event-blocks-all.md) | One refused event held up a quarter of all channels' events |
+| [webhook-turned-on](webhook-turned-on.md) | A webhook that was turned on missed the channels on air |
 | [win-paid-twice](win-paid-twice.md) | A win was paid out twice |
 | [workers-decline-after-outage](workers-decline-after-outage.md) | After a ledger outage, workers declined good tickets |

@@ -17,3 +17,15 @@ No run had a gap. The first `gateway-lost` of `21d8135` broke P10, and the other
 So steady work costs the same, and failover is slower. A frozen gateway [keeps the segments that it may have paid for](bought-twice-after-a-pause.md), and about 290 times a player stalls for one. The target of 1.5 s is now missed.
 
 I also gave `half-kestrel` 8 cores, which was a mistake: it needs most of the machine. Both builds refused 44 to 61% of its segments, so those runs say nothing of its waits.
+It was run again with the whole machine, alternately with `c8c7ecf`:
+
+| `half-kestrel` | `21d8135` | `c8c7ecf` |
+|---|---|---|
+| p50, ms | 40.9; 40.2; 41.0 | 40.7; 40.1; 41.3 |
+| p99 | 115; 99; 107 | 104; 96; 111 |
+| p99.9 | 231; 224; 200 | 195; 220; 212 |
+| Pay over that for listed work | 1.054 | 1.055 |
+| Gateways' cores | 6.7 to 7.2 | 6.5 to 7.4 |
+| Ledger nodes' CPU, s | 107 to 119 | 112 to 128 |
+
+No segment was incomplete, and every audit was clean. The fixes cost this load nothing that shows, but perhaps 5% of the ledger's CPU.
