@@ -19,9 +19,9 @@ In a run that ended 10 s after the starvation, 32 of 11,152 were still unpaid. `
 | Void it, and take the void back | A book that is all void goes back at once, and a poor account's books hold one segment. It also ends at the draw |
 | Wait longer before ending the link | A link that is really cut loses its bytes whatever the wait |
 
-**What is left.** Checking a result takes its source, so a gateway remembers unanswered tasks for 2 minutes and 128 MiB. A result is also lost if either process dies first. A debt lasts an hour, or until its gateway stops, and a worker has at most 256. Money is [set aside](handed-in-result-finds-account-dry.md) for a result that may be handed in, but not for one that waits for the allowance.
+**What is left.** Checking a result takes its source, so a gateway remembers unanswered tasks for 2 minutes, [within its memory](recalls-outside-memory.md). A result is also lost if either process dies first. A debt lasts an hour, or until its gateway stops, and a worker has at most 256. Money is [set aside](handed-in-result-finds-account-dry.md) for a result that may be handed in, but not for one that waits for the allowance.
 A worker that is late after the listing more than one time in 20 is not paid for the rest. [Nothing tells such a result from a copy](late-result-or-copy.md).
 
 **Tests.** `TestResultIsHandedInOnALaterLink` and `TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime` in the scheduler, and `TestResultIsKeptForTheNextLinkUntilItIsRead` in the worker.
 
-**Cost.** Three more kinds of frame in `tombola-work/3`, one of which follows most results. A worker holds each output up to half a second longer. A gateway may hold those 128 MiB, and their outputs, outside its budget.
+**Cost.** Three more kinds of frame in `tombola-work/3`, one of which follows most results. A worker holds each output up to half a second longer.

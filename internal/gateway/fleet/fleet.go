@@ -16,6 +16,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -43,6 +44,8 @@ type Config struct {
 	Ledger      *client.Client
 	Events      *webhook.Events
 	Docket      *docket.Docket
+	// Memory, if set, counts what is kept for results that may be handed in late.
+	Memory *budget.Budget
 }
 
 // A Fleet is safe for concurrent use.
@@ -83,7 +86,10 @@ func New(config Config) *Fleet {
 		Payer: payments.New(config.Ledger, config.Incarnation.Key(), config.Rules, secretRandom(), config.Events.LowFunds),
 		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
-	f.scheduler = scheduler.New(f.Payer, secretRandom())
+	if f.scheduler = scheduler.New(f.Payer, secretRandom()); config.Memory != nil {
+		// Channels cannot reserve the last quarter.
+		f.scheduler.RecallMemory = scheduler.RecallMemory{Limit: config.Memory.Limit() / 4, Count: config.Memory.Hold("unanswered tasks").Count}
+	}
 	f.publish()
 	return f
 }

@@ -13,8 +13,14 @@ import (
 // A result can be on its way when its link ends. Its tickets are made void once their price is set aside, since most such workers are dead.
 // But the worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
 
-// Checking a result takes its source, so tasks are remembered only so long, and only so much of them.
-const recallFor, recallBytes = work.RecallFor, 128 << 20
+// Checking a result takes its source, so tasks are remembered only so long.
+const recallFor = work.RecallFor
+
+// RecallMemory is for the segments that are kept for such results. Count is told each second how many bytes they have.
+type RecallMemory struct {
+	Limit int
+	Count func(bytes int)
+}
 
 // Recalled is what a receipt for a task of an earlier link must name.
 type Recalled struct {
@@ -42,7 +48,7 @@ func (s *Scheduler) leaveUnanswered(t *task) {
 	t.job.stranded++
 }
 
-// recallable returns the tasks of ended links that may yet be answered, whether or not a new link has been asked.
+// recallable returns the tasks of ended links that may yet be answered: the unanswered, and then those that a new link has been asked for.
 func (s *Scheduler) recallable() []*task {
 	tasks := slices.Clone(s.unanswered)
 	for _, w := range s.workers {
@@ -82,16 +88,33 @@ func (s *Scheduler) recall() {
 	})
 }
 
-// forgetUnanswered keeps the newest.
+// forgetUnanswered keeps those that a link has been asked for, and then the newest that fit.
 func (s *Scheduler) forgetUnanswered() {
-	bytes, counted := 0, map[*Segment]bool{}
-	for i, t := range slices.Backward(s.unanswered) {
-		if !counted[t.seg] {
-			bytes, counted[t.seg] = bytes+len(t.seg.input.Data), true
+	bytes, kept := 0, map[*Segment]bool{}
+	for i, t := range slices.Backward(s.recallable()) {
+		more := 0
+		if !kept[t.seg] {
+			more = t.seg.bytes()
 		}
-		if bytes > recallBytes || t.seg.age(s.now) > recallFor {
+		if i < len(s.unanswered) && (bytes+more > s.RecallMemory.Limit || t.seg.age(s.now) > recallFor) {
 			s.void(t, v1.Tally_CAUSE_UNANSWERED)
 			s.unanswered = slices.Delete(s.unanswered, i, i+1)
+		} else {
+			bytes, kept[t.seg] = bytes+more, true
 		}
 	}
+	s.RecallMemory.Count(bytes)
+}
+
+// bytes is the memory of its source, and of every output of it.
+func (seg *Segment) bytes() int {
+	bytes := cap(seg.input.Data)
+	for _, j := range seg.allJobs {
+		for _, t := range j.tasks {
+			if t.output != nil {
+				bytes += cap(t.output.Data)
+			}
+		}
+	}
+	return bytes
 }

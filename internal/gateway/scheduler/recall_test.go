@@ -206,3 +206,26 @@ func TestResultThatIsHandedInAfterItsDrawIsPaidThoughItsAccountWasDryAllAlong(t 
 	w.run(time.Minute)
 	require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from), symptom)
 }
+
+func TestSegmentsThatAreKeptForRecallsAreCountedWithTheirOutputs(t *testing.T) {
+	const sourceBytes, outputBytes, fit = 2000, 500, 2
+	const segmentBytes = sourceBytes + 4*outputBytes
+	w, held := warm(t, 20), 0
+	w.RecallMemory = RecallMemory{Limit: (fit+1)*segmentBytes - 1, Count: func(bytes int) { held = bytes }}
+	var kept []*Segment
+	for range fit + 2 {
+		o, holder, _ := w.silenced()
+		w.Disconnect(holder.Worker)
+		w.until(t, func() bool { return o.done })
+		for _, j := range o.jobs {
+			j.accepted.output.Data = make([]byte, outputBytes)
+		}
+		kept = append(kept, o.Segment)
+	}
+	w.run(time.Second)
+	require.Equal(t, fit*segmentBytes, held)
+	require.Len(t, w.unanswered, 4*fit)
+	require.Same(t, kept[len(kept)-fit], w.unanswered[0].seg)
+	w.run(recallFor)
+	require.Zero(t, held)
+}

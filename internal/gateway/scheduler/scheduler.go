@@ -8,6 +8,7 @@ package scheduler
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -125,6 +126,8 @@ type Scheduler struct {
 	planner
 	caps
 
+	// RecallMemory is set, if at all, before the first event.
+	RecallMemory RecallMemory
 	// Counts only ever rise.
 	Counts Counts
 }
@@ -140,6 +143,7 @@ func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
 		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
+		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}},
 	}
 }
 
