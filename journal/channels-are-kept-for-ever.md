@@ -29,7 +29,7 @@ Asking for every channel at its first use was simpler, but each failover in ever
 
 ## Tests
 
-`TestDeletingAChannelMakesRoomForAnother` and `forget_test.go` in `internal/ledger`, `money` and `playlist`. `TestIdleChannelsFitInTheSmallestGateway` and `channels_test.go` in `internal/gateway/registry`.
+`TestDeletingAChannelMakesRoomForAnother` and `forget_test.go` in `internal/ledger`, `money` and `playlist`. `TestIdleChannelsFitInTheSmallestGateway` and `channels_test.go` in `internal/gateway/registry`, and `TestAGatewayServesChannelsThatItHadNoRoomToKeep` in `e2e`.
 
 ## Cost
 
