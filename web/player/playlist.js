@@ -16,15 +16,6 @@ function split(text) {
 }
 
 /**
- * Reports whether a playlist lists this position or a later one.
- * @type {(text: string, position: number) => boolean}
- */
-function reaches(text, position) {
-  const { length } = split(text).segments;
-  return length > 0 && numberOf(text, "MEDIA-SEQUENCE") + length > position;
-}
-
-/**
  * Returns the position that a playlist will list next.
  * @param {string} text
  */
@@ -57,16 +48,17 @@ export const renditionsIn = (text) =>
     .map((match) => decodeURIComponent(match[2]));
 
 /**
- * Leaves out the segments before a position, unless that would leave none.
+ * Leaves out the segments before a position, even if that leaves none.
  * @type {(text: string, position: number) => string}
  */
 export function startingAt(text, position) {
-  const count = position - numberOf(text, "MEDIA-SEQUENCE");
-  if (count <= 0 || !reaches(text, position)) return text;
+  const first = Math.min(position, endOf(text));
+  const count = first - numberOf(text, "MEDIA-SEQUENCE");
+  if (count <= 0) return text;
   const { head, segments, tail } = split(text);
   const breaks = segments.splice(0, count).filter((lines) => /^#EXT-X-DISCONTINUITY$/m.test(lines)).length;
   const renumbered = head
-    .replace(/(?<=^#EXT-X-MEDIA-SEQUENCE:)\d+/m, String(position))
+    .replace(/(?<=^#EXT-X-MEDIA-SEQUENCE:)\d+/m, String(first))
     .replace(/(?<=^#EXT-X-DISCONTINUITY-SEQUENCE:)\d+/m, (before) => String(Number(before) + breaks));
   return renumbered + segments.join("") + tail;
 }

@@ -81,6 +81,8 @@ export class Session {
   #unstuckAt = performance.now();
   #stalledAt = Infinity;
   #polling = false;
+  /** Whether the last playlist that hls.js was given has ended. */
+  #closed = false;
   #resumed = false;
   /** A video that has not begun, has ended or has failed is paused too, but not by the viewer. */
   #paused;
@@ -101,7 +103,10 @@ export class Session {
     const loader = verifyingLoader({
       ...source,
       from: start.from,
-      onPlaylist: (rendition, text) => this.#trims.inspect(rendition, text),
+      onPlaylist: (rendition, text) => {
+        this.#closed = text.includes("#EXT-X-ENDLIST");
+        return this.#trims.inspect(rendition, text);
+      },
       onVerified: (fragment, verdict) => {
         this.#verdicts.set(fragment, verdict);
         this.#trouble = undefined;
@@ -263,9 +268,10 @@ export class Session {
     if (details === ErrorDetails.FRAG_GAP && frag) this.#missed(Number(frag.sn));
     const withdrawn = this.#start.soundOnly && details === ErrorDetails.LEVEL_LOAD_ERROR && response?.code === 404;
     if (details === ErrorDetails.LEVEL_EMPTY_ERROR || withdrawn) {
-      // All has aged out, or the ladder has no sound now.
+      // All has aged out or been played, or the ladder has no sound now.
       // hls.js would ask less and less often, and could not join what comes to what it has.
-      this.#trouble = this.#onScreen ? states.late : states.starting;
+      const cause = this.#closed ? states.ended : states.late;
+      this.#trouble = this.#onScreen || this.#start.from > 0 ? cause : states.starting;
       this.#hls.stopLoad();
       return this.#awaitVideo(this.#lacks());
     }
@@ -275,7 +281,8 @@ export class Session {
       this.#leaveAt(later.sn);
     if (!fatal || this.#next !== undefined) return;
     view.showState(this.#trouble ?? (type === ErrorTypes.NETWORK_ERROR ? states.late : states.undecodable));
-    this.#end({ from: this.#start.from, failed: true });
+    const seen = this.#onScreen && !this.#paused ? Number(this.#onScreen.fragment.sn) + 1 : 0;
+    this.#end({ from: Math.max(this.#start.from, seen), failed: true });
   }
 
   /** @param {number} position that the rendition lacks */
