@@ -143,7 +143,7 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 			if time.Now().After(r.at) {
 				r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
 				if r.at = time.Now().Add(r.pause); len(s.evidence.missing(&pb.Evidence{Conviction: c.Id})) > 0 {
-					s.copyOne(ctx, peers, c)
+					s.copyOne(ctx, peers, c, max(requestTimeout, min(r.pause, client.EvidenceTimeout(maxEvidenceRequestBytes))))
 				}
 			}
 			next[string(c.Id)] = r
@@ -152,8 +152,8 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 	})
 }
 
-func (s *service) copyOne(ctx context.Context, peers *client.Client, c *pb.Conviction) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (s *service) copyOne(ctx context.Context, peers *client.Client, c *pb.Conviction, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	evidence, err := peers.Evidence(ctx, s.network.Key, c)
 	if err == nil {

@@ -1,14 +1,18 @@
 package ledger_test
 
 import (
+	"io"
+	"net/http"
 	"os"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -48,6 +52,25 @@ func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
 	_, next := n.convictOf(2, []byte("source"))
 	require.Zero(t, keep(next))
 	require.Len(t, files(), 2, "only the new conviction's")
+}
+
+func TestEvidenceMayTakeLongerToComeThanOtherRequests(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	_, evidence := n.convictOf(1, []byte("source"))
+	body, slowly := io.Pipe()
+	time.AfterFunc(11*time.Second, func() {
+		_, err := slowly.Write(must(proto.Marshal(evidence)))
+		slowly.CloseWithError(err)
+	})
+	transport := &http.Transport{TLSClientConfig: n.referee.ClientTLS(n.public.Key, proof.RoleLedger, "h2"), ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+n.leader().Address+api.LedgerServiceKeepEvidenceProcedure, body))
+	request.Header.Set("Content-Type", "application/proto")
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode, string(must(io.ReadAll(response.Body))))
 }
 
 func TestEvidenceOutlastsTheReplacementOfEveryNode(t *testing.T) {

@@ -99,15 +99,15 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		peer, limit := identity.PeerOf(*r.TLS), int64(maxRequestBytes)
+		peer, limit, timeout := identity.PeerOf(*r.TLS), int64(maxRequestBytes), requestTimeout
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes
 		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure || r.URL.Path == api.DocketServiceFileDisputeProcedure {
-			limit = maxEvidenceRequestBytes
+			limit, timeout = maxEvidenceRequestBytes, client.EvidenceTimeout(maxEvidenceRequestBytes)
 		}
 		r = r.WithContext(context.WithValue(r.Context(), peerKey{}, peer))
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
-		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout))
 		reads.serve(methods, w, r)
 	})
 }

@@ -22,15 +22,21 @@ import (
 // Each node keeps a copy of its own, which the conviction's hashes vouch for.
 
 const (
-	depositTimeout = 30 * time.Second
+	// Evidence may take evidenceGrace, and then its time on a line of 1 Mbit/s.
+	evidenceGrace, slowestBytesPerSecond = 30 * time.Second, 125_000
 	// depositPause is the wait for a node that is down, or has not applied the conviction yet.
 	depositPause = time.Second
 )
 
+// EvidenceTimeout is how long that many bytes of evidence may take to reach a node.
+func EvidenceTimeout(bytes int) time.Duration {
+	return evidenceGrace + time.Duration(bytes)*time.Second/slowestBytesPerSecond
+}
+
 // Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
 // Nothing depends on that but a later replay, so it only logs a failure.
 func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) {
-	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
+	ctx, cancel := context.WithTimeout(ctx, EvidenceTimeout(proto.Size(evidence)))
 	defer cancel()
 	apart := &Client{transport: c.transport.Clone()}
 	defer apart.Close()

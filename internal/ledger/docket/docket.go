@@ -40,7 +40,7 @@ type Docket struct {
 	own       map[proof.Hash]record
 	listed    map[string]map[proof.Hash]record
 	answering map[string]bool
-	// filings is oldest first. stirred is closed at each change.
+	// filings is in the order of sending. stirred is closed at each change.
 	filings      []*filing
 	sendingBytes int
 	stirred      chan struct{}

@@ -21,6 +21,7 @@ import (
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -33,6 +34,8 @@ type host struct {
 	store atomic.Pointer[Store]
 	// fetches counts the calls for evidence.
 	fetches atomic.Int64
+	// delay says how long a filing takes to come, if it is set.
+	delay func(*pb.Dispute) time.Duration
 }
 
 func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, context.Context, Request) (Reply, error), request Request) (none Reply, _ error) {
@@ -47,6 +50,9 @@ func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, 
 }
 
 func (h *host) FileDispute(ctx context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
+	if h.delay != nil && !pace.Sleep(ctx, h.delay(d)) {
+		return nil, ctx.Err()
+	}
 	return call(ctx, h, (*Store).FileDispute, d)
 }
 
@@ -320,6 +326,30 @@ func TestUnfiledEvidenceIsOnTheDiskOrCountedAndBounded(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLargeEvidenceIsFiledOverASlowLineAndNoFilingBlocksTheRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &host{dir: t.TempDir(), delay: func(d *pb.Dispute) time.Duration {
+			if string(d.Evidence.GetWorkerOutput()) == "never comes" {
+				return keptFor
+			}
+			return time.Duration(len(d.Evidence.GetWorkerOutput())) * time.Second / 150_000
+		}}
+		node.start(t)
+		gateway, _ := follow(t, []*host{node}, func(c *Config) { c.MaxBytes = 1 << 30 })
+		large := strings.Repeat("x", 8<<20)
+		var receipts []*proof.Receipt
+		for _, output := range []string{"never comes", large, "wrong"} {
+			receipt, evidence := signed(output)
+			gateway.Accuse(receipt, nil, evidence)
+			receipts = append(receipts, receipt)
+		}
+		referee, _ := follow(t, []*host{node})
+		time.Sleep(2 * time.Minute)
+		requireHeard(t, referee, receipts[1], large)
+		requireHeard(t, referee, receipts[2], "wrong")
+	})
 }
 
 func TestNodesThatAreAddedAreFiledWithAndHeard(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -118,7 +119,7 @@ func (d *Docket) await(ctx context.Context, ready func() bool) bool {
 	return false
 }
 
-func (d *Docket) oldest(match func(*filing) bool) *filing {
+func (d *Docket) first(match func(*filing) bool) *filing {
 	if i := slices.IndexFunc(d.filings, match); i >= 0 {
 		return d.filings[i]
 	}
@@ -131,7 +132,7 @@ func (d *Docket) keep(ctx context.Context) {
 	var next *filing
 	var finished []proof.Hash
 	for d.await(ctx, func() bool {
-		next, finished = d.oldest(func(f *filing) bool { return !f.written }), outbox.others(d.filings)
+		next, finished = d.first(func(f *filing) bool { return !f.written }), outbox.others(d.filings)
 		return next != nil || len(finished) > 0
 	}) {
 		if next == nil {
@@ -156,7 +157,7 @@ func (d *Docket) pass(ctx context.Context, address string) {
 	var next *filing
 	var seen filing
 	for d.await(ctx, func() bool {
-		if next = d.oldest(func(f *filing) bool { _, answered := f.took[address]; return !answered }); next != nil {
+		if next = d.first(func(f *filing) bool { _, answered := f.took[address]; return !answered }); next != nil {
 			seen = *next
 		}
 		return next != nil && d.answering[address]
@@ -168,6 +169,7 @@ func (d *Docket) pass(ctx context.Context, address string) {
 			slog.Warn("a ledger node did not keep a dispute", "error", err)
 		default:
 			if err != nil {
+				d.putLast(next)
 				pace.Sleep(ctx, askEvery)
 				continue
 			}
@@ -176,6 +178,15 @@ func (d *Docket) pass(ctx context.Context, address string) {
 		next.took[address] = err == nil
 		d.finish()
 		d.mu.Unlock()
+	}
+}
+
+// putLast keeps a filing that fails from holding up the others.
+func (d *Docket) putLast(f *filing) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.Index(d.filings, f); i >= 0 {
+		d.filings = append(slices.Delete(d.filings, i, i+1), f)
 	}
 }
 
@@ -196,7 +207,7 @@ func (d *Docket) send(ctx context.Context, address string, f *filing) error {
 	bytes := 2 * proto.Size(dispute) // It is there encoded too.
 	count(bytes)
 	defer count(-bytes)
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, client.EvidenceTimeout(proto.Size(dispute)))
 	defer cancel()
 	_, err := d.config.Nodes.Client(address).FileDispute(ctx, dispute)
 	return err
@@ -247,7 +258,7 @@ func (d *Docket) closeIfUnkept(id proof.Hash) {
 func (d *Docket) Flush(ctx context.Context) error {
 	if !d.await(ctx, func() bool {
 		nodes := d.config.Nodes.Addresses()
-		return d.oldest(func(f *filing) bool { answered, _ := f.answers(nodes); return 2*answered <= len(nodes) }) == nil
+		return d.first(func(f *filing) bool { answered, _ := f.answers(nodes); return 2*answered <= len(nodes) }) == nil
 	}) {
 		return errors.New("the ledger's nodes did not take its disputes")
 	}
