@@ -24,9 +24,11 @@ The guess is gone. Each frame is put through the bucket as it comes, with the ti
 A header within the cap waits for the segment's first sound, so the segment can end at any moment.
 Holding each run back until it is whole was the other way. It would have delayed every segment of a stream with four B-frames or more.
 
+Other seeds showed two mistakes in this. A cut among B-frames after a pause could make a segment of over 2.5 s. And after an early cut, fast frames from before the next segment's start got a header, though it could not end among them.
+
 ## Tests
 
-`TestNoFrameIsLostOrMisplacedAsTheRateChanges`, `TestMotionAfterASlideShowKeepsItsTimes`, `TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap` and `TestBurstsOfFastFramesLoseNoneToTheCapWhereverTheSoundIs`, in `internal/ingest/segmenter`.
+`TestNoFrameIsLostOrMisplacedAsTheRateChanges`, `TestMotionAfterASlideShowKeepsItsTimes`, `TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap`, `TestAFastRunOfBFramesAtACutOrAfterAPauseLosesNoneToTheCap` and `TestBurstsOfFastFramesLoseNoneToTheCapWhereverTheSoundIs`, in `internal/ingest/segmenter`.
 
 ## Cost
 

@@ -43,7 +43,10 @@ func (s *Segmenter) cutAmongBFrames(f *videoFrame) error {
 		return nil
 	}
 	sure := s.video.plan(max(s.video.last+1, s.open.floor))
-	if end := max(sure.shown+1, s.open.floor, s.start+ms); end <= f.pts {
+	switch end := max(sure.shown+1, s.open.floor, s.start+ms); {
+	case end-s.start > maxLength:
+		return s.cutUpTo(end)
+	case end <= f.pts:
 		return s.cutForSurge(end)
 	}
 	return nil
@@ -55,9 +58,9 @@ func (s *Segmenter) rateInDoubt(first ticks) bool {
 	switch {
 	case !withinCap(v.declaredRate()):
 		return false
-	case v.top < s.start-bunched, s.expectsAudio() && s.audio.before(s.target) == 0:
+	case first < s.start-bunched && v.last < s.start, s.expectsAudio() && s.audio.before(s.target) == 0:
 		return true
-	case v.awaits() > 0 && first > v.last+1 && first-v.shown >= v.step()*3/2:
+	case v.awaits() > 0 && first > v.last+1 && first-v.shown >= bunched && first != v.frames[v.keyFor(first)].pts:
 		return true // B-frames may come before its first picture, and it could not end among those.
 	}
 	var room [128]ticks

@@ -94,6 +94,38 @@ func TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap(t *testing.T) {
 	}
 }
 
+// playAt cuts a film whose pictures come at a usual step, but for some runs that have another.
+func (f film) playAt(t *testing.T, usual int64, steps map[[2]int]int64) {
+	times := []int64{filmStart}
+	for n := 1; n < len(f.frames); n++ {
+		step := usual
+		for frames, other := range steps {
+			if n >= frames[0] && n < frames[1] {
+				step = other
+			}
+		}
+		times = append(times, times[n-1]+step)
+	}
+	inputs := f.atTimes(times)
+	for n, end := 0, inputs[len(inputs)-1].sent; filmStart+int64(n)*audioStep < end; n++ {
+		inputs = append(inputs, message(n, 1, 0))
+	}
+	for _, seg := range cutDeclared(t, inSendingOrder(inputs), always).segments {
+		seg.requireWholeUnderCap(t)
+	}
+}
+
+func TestAFastRunOfBFramesAtACutOrAfterAPauseLosesNoneToTheCap(t *testing.T) {
+	t.Parallel()
+	film := shoot(t, 24, x264+"keyint=170:bframes=7")
+	for from := 41; from < 60; from++ {
+		film.playAt(t, film.step, map[[2]int]int64{{from, from + 16}: second / 200})
+		for _, pause := range []int64{3 * second, 4 * second, 4500 * milli} {
+			film.playAt(t, film.step, map[[2]int]int64{{from, from + 1}: pause, {from + 1, from + 16}: second / 120})
+		}
+	}
+}
+
 func TestBurstsOfFastFramesLoseNoneToTheCapWhereverTheSoundIs(t *testing.T) {
 	t.Parallel()
 	all := append(films(t), shoot(t, 30, x264+"keyint=100:bframes=16"))
