@@ -12,17 +12,19 @@ The ledger went on in the same life, and gave the lost change's serial to anothe
 
 ## The fix
 
-A file is written in order. So where it has two changes under one serial, the ledger abandoned the first, and all that followed it. A redo leaves those out, from every file.
+Where one serial has two dates, the ledger went on without the earlier change, and all that followed it before the later. A redo leaves those out, and lists each as `Forked`.
+A backup may have been taken on either side of the loss, and nothing in it says which. So a redo also lists each later change whose serial the backup has.
 
 | Option | Verdict |
 |---|---|
 | Begin a new life at such a recovery | Raft does not know that anything was lost. And a redo would then make the lost changes, though the ledger had gone on to pay the same books again |
-| Let the later date win | Dates are whole seconds, by clocks that may be wrong |
+| Let the later line of a file win, and say nothing | My first fix, since dates come from clocks. A model-run attempt to break it found that a restored node writes its backup's last changes again. The live changes then counted as lost, 54,300 of fundings among them, with "Problems: 0" |
+| Let the later date win | Chosen. A recovery takes longer than the second that dates count in, and a wrong choice is at least listed |
 
 ## Test
 
-`TestChangesThatALedgerLostAndWentOnWithoutAreNotRedone`, in `internal/ledger/changelog`.
+`TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone`, in `internal/ledger/changelog`.
 
 ## Cost
 
-`redo` reads its files twice, and holds a hash of each line of one. If no file has both changes, it still stops, and says which file to leave out.
+`redo` reads its files twice, and holds the date of each change. What it lists, staff must enter by hand.

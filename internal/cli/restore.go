@@ -78,6 +78,9 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 		for _, missing := range plan.Missing {
 			result.problem("Missing: %s", missing)
 		}
+		for _, forked := range plan.Forked {
+			result.problem("Forked: %s", forked)
+		}
 		for changes := range slices.Chunk(plan.Changes, money.MaxRedone) {
 			if reply, err = redo(changes...); err != nil {
 				return fmt.Errorf("%w; run this again, which is safe", err)

@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -93,32 +95,39 @@ func TestAnEarlierReleaseSeesThatItCannotReadTheLog(t *testing.T) {
 }
 
 // Two nodes of three lose their folders and copy the third, which was behind. Their logs are on other disks.
-func TestChangesThatALedgerLostAndWentOnWithoutAreNotRedone(t *testing.T) {
-	dir := t.TempDir()
-	run := func(file string, first uint64, books ...byte) string {
+func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.T) {
+	dir, dates := t.TempDir(), "axyzwbc"
+	run := func(file string, first uint64, books string) string {
 		path := filepath.Join(dir, file)
 		log, err := changelog.Open(path, ours)
 		require.NoError(t, err)
-		for i, book := range books {
-			log.Append(&pb.Change{LifeUnixMs: 5, Serial: first + uint64(i), Change: &pb.Change_ReturnBook{ReturnBook: []byte{book}}})
+		for i, book := range []byte(books) {
+			date := time.Unix(int64(strings.IndexByte(dates, book)), 0).UTC().Format(time.RFC3339)
+			log.Append(&pb.Change{LifeUnixMs: 5, Serial: first + uint64(i), Time: date, Change: &pb.Change_ReturnBook{ReturnBook: []byte{book}}})
 		}
 		require.NoError(t, log.Close())
 		return path
 	}
-	run("ahead", 1, 'a', 'x', 'y', 'z', 'w')
-	ahead, behind, moved := run("ahead", 2, 'b', 'c'), run("behind", 1, 'a', 'b', 'c'), run("moved aside", 1, 'a', 'x', 'y', 'z')
-	for has, want := range []string{"abc", "bc", "c", ""} {
-		for _, files := range [][]string{{ahead}, {behind, ahead}, {moved, behind, ahead}} {
-			plan, err := changelog.Read(ours, &pb.RedoResponse{Lives: []*pb.Life{{BeganUnixMs: 5, Changes: uint64(has)}}}, files...)
-			require.NoError(t, err)
-			var books []byte
-			for _, c := range plan.Changes {
-				books = append(books, c.GetReturnBook()...)
+	run("ahead", 1, "axyzw")
+	ahead, behind, moved := run("ahead", 2, "bc"), run("behind", 1, "abc"), run("moved aside", 1, "axyzw")
+	check := func() {
+		for has, want := range []string{"abc", "bc", "c", ""} {
+			for _, files := range [][]string{{ahead}, {behind, ahead}, {moved, behind}} {
+				plan, err := changelog.Read(ours, &pb.RedoResponse{Lives: []*pb.Life{{BeganUnixMs: 5, Changes: uint64(has)}}}, files...)
+				require.NoError(t, err)
+				var books []byte
+				for _, c := range plan.Changes {
+					books = append(books, c.GetReturnBook()...)
+				}
+				require.Equal(t, want, string(books))
+				require.Empty(t, plan.Missing)
+				require.Len(t, plan.Forked, 4+max(has-1, 0), "the lost ones, and each that the backup may lack for one of those")
 			}
-			require.Equal(t, want, string(books))
-			require.Empty(t, plan.Missing)
 		}
 	}
-	_, err := changelog.Read(ours, &pb.RedoResponse{}, moved, behind)
-	require.ErrorContains(t, err, "differ in change 2", "nothing says which of these came later")
+	check()
+	// Nodes that are restored from a backup with the lost changes write those again.
+	run("ahead", 2, "xy")
+	run("behind", 2, "xy")
+	check()
 }

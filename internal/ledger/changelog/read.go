@@ -25,6 +25,8 @@ type Plan struct {
 	Changes []*pb.Change
 	// Missing describes those that neither the ledger nor any file has.
 	Missing []string
+	// Forked describes the changes that are not redone because the ledger once gave their serials out twice.
+	Forked []string
 	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
 	// Told has the last start or end that the webhook has taken, by channel.
@@ -38,10 +40,9 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 		lives[money.Name(life)] = life
 	}
 	plan, wanted, closed := &Plan{Told: map[string]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
-	forks := newForks()
+	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
 	for _, path := range paths {
-		forks.nextFile()
-		if err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error { forks.read(c); return nil }); err != nil {
+		if err := scan(path, networkOf(network), plan.hear, forks.read); err != nil {
 			return nil, err
 		}
 	}
@@ -52,13 +53,20 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 				upgraded = max(upgraded, c.LifeUnixMs)
 			}
 			switch id := idOf(c); {
-			case money.Has(lives[id.life], id.serial), forks.hasAbandoned(c):
+			case forks.abandoned(c):
+				if id.life >= ledger.ClosedBeforeUnixMs {
+					forked["the ledger lost this with its disks, and went on without it: "+Line(c)] = true
+				}
+			case money.Has(lives[id.life], id.serial):
+				if forks.twice[id] && id.life >= ledger.ClosedBeforeUnixMs {
+					forked["a backup from before this has a lost change in its place, so see whether it is made: "+Line(c)] = true
+				}
 			case id.life < ledger.ClosedBeforeUnixMs:
 				closed[id] = true
 			case wanted[id] == nil:
 				wanted[id] = c
 			case !proto.Equal(wanted[id], c):
-				return fmt.Errorf("the files differ in change %d, so leave out any that is another network's, or that a node wrote before the ledger lost its disks; %s has %s", c.Serial, path, Line(c))
+				return fmt.Errorf("the files differ in change %d, so they are not all of one network; %s has %s", c.Serial, path, Line(c))
 			}
 			return nil
 		})
@@ -73,7 +81,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 			closed[id] = true
 		}
 	}
-	plan.Closed = len(closed)
+	plan.Closed, plan.Forked = len(closed), slices.Sorted(maps.Keys(forked))
 	plan.Changes = slices.SortedFunc(maps.Values(wanted), func(a, b *pb.Change) int {
 		return cmp.Or(cmp.Compare(money.LifeOf(a), money.LifeOf(b)), cmp.Compare(a.Serial, b.Serial))
 	})
