@@ -14,9 +14,12 @@ One node of three led for 35 s with its clock 400 days ahead. An operator's stat
 
 They take the date that the node and its gateways agree on.
 
+That let a gateway's wrong clock in, as a model-run attempt to break the fix found. One that had just started had heard one node, took its own word in the tie, and a leader with no other gateway took that. Usage had the same hole.
+A gateway now says nothing of the date until it has heard two nodes, if there are two.
+
 ## Test
 
-`TestALeadersWrongClockFilesNoMoneyUnderTheWrongDay`, in `internal/ledger`.
+`TestALeadersWrongClockFilesNoMoneyUnderTheWrongDay`, in `internal/ledger`, and `TestAGatewayThatHasHeardOneNodeOfThreeHasNoSayInTheDate` in its `playlink`.
 
 ## Cost
 

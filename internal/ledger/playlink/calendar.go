@@ -43,6 +43,9 @@ func newCalendar(yields bool) *calendar {
 
 // hear takes the date that a peer has sent.
 func (c *calendar) hear(peer string, unixMs int64) {
+	if unixMs == 0 {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -65,8 +68,19 @@ func (c *calendar) own() int64 {
 	return c.wall().UnixMilli()
 }
 
+// verdict returns a gateway's word on the date. That is 0 until it has heard enough of so many nodes to outvote its own clock.
+func (c *calendar) verdict(nodes int) int64 {
+	if dates := c.dates(); len(dates) > min(nodes, 2) {
+		return c.median(dates)
+	}
+	return 0
+}
+
 // agreed returns the median date, in Unix ms.
-func (c *calendar) agreed() int64 {
+func (c *calendar) agreed() int64 { return c.median(c.dates()) }
+
+// dates has this machine's first.
+func (c *calendar) dates() []int64 {
 	now, dates := time.Now(), append(make([]int64, 0, 16), c.own())
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -75,6 +89,10 @@ func (c *calendar) agreed() int64 {
 			dates = append(dates, d.reads(now))
 		}
 	}
+	return dates
+}
+
+func (c *calendar) median(dates []int64) int64 {
 	switch {
 	case len(dates) == 2 && c.yields:
 		return dates[1]

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func (c *calendar) shift(by time.Duration) {
@@ -53,5 +55,20 @@ func TestADateThatWasHeldUpIsNoClockSetBack(t *testing.T) {
 		require.Equal(t, sent, c.agreed(), "by now it is")
 		time.Sleep(peerMemory)
 		require.Equal(t, time.Now().UnixMilli(), c.agreed())
+	})
+}
+
+func TestAGatewayThatHasHeardOneNodeOfThreeHasNoSayInTheDate(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1)
+		leader := c.leader("c")
+		network := *c.network
+		network.Ledgers = []string{leader.Address, "127.77.0.1:0", "127.77.0.1:00"} // Nothing listens at those.
+		gateway := NewClient(&network, identity.Issue(c.signer, proof.RoleGateway, "gateway"))
+		gateway.calendar.shift(50 * time.Hour)
+		go func() { _ = gateway.Run(t.Context()) }()
+		c.until("the gateway is ready", gateway.Ready)
+		time.Sleep(time.Second)
+		require.InDelta(t, time.Now().UnixMilli(), leader.run.Load().server.Date(), 1000)
 	})
 }

@@ -166,7 +166,7 @@ func (s *groupStatus) Fields(c *canon.Codec) {
 type echo struct {
 	Sent     time.Duration
 	Received playlist.Reading
-	// UnixMs is the date, as the gateway's calendar has it.
+	// UnixMs is the date, as the gateway's calendar has it, or 0 if that cannot tell yet.
 	UnixMs int64
 }
 
