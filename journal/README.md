@@ -317,6 +317,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [one-address-takes-handshakes](one-address-takes-handshakes.md) | One address could take every HTTPS handshake |
 | [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
 | [orientation-lapses](orientation-lapses.md) | A picture turned back after its third keyframe |
+| [overturn-pardons-later-verdict](overturn-pardons-later-verdict.md) | A redone overturn also pardoned a later verdict |
 | [paid-for-and-not-listed](paid-for-and-not-listed.md) | Work that is paid for can become a gap |
 | [paid-segment-refused-for-memory](paid-segment-refused-for-memory.md) | An encoder's segment could be refused for memory after it was mostly paid for |
 | [parameter-set-lost-with-its-frame](parameter-set-lost-with-its-frame.md) | A parameter set was lost with the frame that brought it |
@@ -325,6 +326,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
 | [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
+| [player-replays-after-outage](player-replays-after-outage.md) | The player played old video again after an outage of the ledger |
 | [player-sound-only-misses-a-broadcast](player-sound-only-misses-a-broadcast.md) | On "Sound only", the player missed a broadcast without sound |
 | [player-stops-at-a-4xx](player-stops-at-a-4xx.md) | The player stopped at a proxy's refusal, though other gateways had the video |
 | [positions-of-a-cut-off-gateway](positions-of-a-cut-off-gateway.md) | A cut-off gateway's last segments got no gap |
@@ -337,6 +339,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [publishers-word-waives-check](publishers-word-waives-check.md) | A publisher's word could waive a check |
 | [rate-raised-in-mid-job](rate-raised-in-mid-job.md) | A worker raised its rate in mid-job, and was paid twenty times the cap |
 | [recalled-result-paid-twice](recalled-result-paid-twice.md) | A result that was handed in late could be paid twice |
+| [recalls-outside-memory](recalls-outside-memory.md) | Segments that were kept for late results lay outside `memory_mb` |
 | [redo-forgets](redo-forgets.md) | A redo that forgets nothing |
 | [redo-funds-a-namesake](redo-funds-a-namesake.md) | A redo gave one customer's money to another of the same name |
 | [redo-hides-short](redo-hides-short.md) | A second redo hid a short withdrawal |
@@ -366,6 +369,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [restore-splits-ledger](restore-splits-ledger.md) | A node that missed a restore joined it, and the ledger split |
 | [result-not-handed-in](result-not-handed-in.md) | Two kinds of result were never handed in on the next link |
 | [retired-keys-starve-gateways](retired-keys-starve-gateways.md) | Retired and banned keys made a small fleet look large |
+| [retried-upload-is-new](retried-upload-is-new.md) | Uploads that seemed to be listed after their 6 s |
 | [retry-after-holds-all](retry-after-holds-all.md) | One channel's `Retry-After` or 410 silenced every gateway |
 | [revoked-admin-key-goes-on-serving](revoked-admin-key-goes-on-serving.md) | A console and an API outlived their admin key |
 | [rising-rate-loses-frames](rising-rate-loses-frames.md) | Frames were lost or misplaced when their rate rose |
@@ -383,6 +387,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [sick-referee-makes-gaps](sick-referee-makes-gaps.md) | A referee whose engine failed turned good segments into gaps |
 | [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
 | [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
+| [slow-evidence-blocks-filings](slow-evidence-blocks-filings.md) | Evidence that was slow to upload blocked every later dispute |
 | [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
 | [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
 | [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |

@@ -12,7 +12,7 @@ A dispute waited through a restore. The referee found the cheat before the redo,
 
 ## The fix
 
-While the ledger is paused, that refusal says to try again. A conviction's other refusals are of bad signatures and revoked referees, which no redo undoes.
+While the ledger is paused, that refusal says to try again. I took a conviction's other answers for final, which was [wrong again](overturn-pardons-later-verdict.md).
 
 ## Test
 

@@ -86,8 +86,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
 			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
 		}
-		if _, err = s.worker(c.Convict.Worker); err != nil && s.paused() {
-			err = errPaused // A redo may yet join it, and a referee drops a verdict that is refused for good.
+		// A redo may yet join the worker or pardon it, and a referee drops a verdict once that has any other answer.
+		if _, err = s.worker(c.Convict.Worker); s.paused() {
+			err = errPaused
 		}
 	case *moneyv1.Command_BuyBooks:
 		if err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run); err == nil && s.paused() {

@@ -402,6 +402,7 @@ func TestAVerdictWaitsForItsWorkerToBeRedone(t *testing.T) {
 	s.restore(backup)
 	s.refused(money.Early, nil, &pb.Conviction{Id: key("evidence"), Worker: key("w2")})
 	require.Empty(t, s.redo(s.files...))
+	s.release()
 	s.convict("w2")
 }
 
@@ -470,4 +471,18 @@ func TestAConvictionAfterARestoreRefundsThePrizesThatWereRedone(t *testing.T) {
 	s.forfeit()
 	require.EqualValues(t, 700, s.account("acme").Refunded)
 	require.Zero(t, s.account("beta").Refunded)
+}
+
+func TestARedoneOverturnPardonsNoLaterVerdict(t *testing.T) {
+	s := newSaga(t)
+	first := s.convict("w0")
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.OverturnRequest{Id: first.Id})
+	s.restore(backup)
+	second := &pb.Conviction{Id: key("second"), Worker: key("w0")}
+	s.refused(money.Early, nil, second)
+	require.Empty(t, s.redo(s.files...))
+	s.release()
+	s.must(nil, second)
+	require.Equal(t, pb.Worker_STANDING_BANNED, s.worker("w0").Standing)
 }
