@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
@@ -226,4 +227,40 @@ func TestAListedUploadThatIsStreamedAgainToItsSendersLastGatewayGetsItsAnswer(t 
 	entries, err := n.viewer("news").read(first, "720p")
 	require.NoError(t, err)
 	require.Len(t, entries, 3)
+}
+
+func TestAnUploaderThatRestartsAtTheGatewayThatItHadMovedToLosesNoFile(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1})
+	key := n.addAccount("news", plenty).StreamKey("news")
+	const before, after = 1, 2
+	for number := range uint64(4) {
+		require.Equal(t, http.StatusOK, uploadTo(n.Gateways[number/2], key, before, number))
+	}
+	for number := range uint64(2) {
+		require.Equal(t, http.StatusOK, uploadTo(n.Gateways[1], key, after, number), "file %d", number)
+	}
+}
+
+func TestAnEndKeepsAnUploaderOffAndNobodyElse(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1})
+	for name, next := range map[string]struct{ gateway, number int }{"from-0": {0, 0}, "counting-on": {0, 23}, "counting-on-elsewhere": {1, 23}} {
+		key := n.createChannel(name).StreamKey
+		send := func(gateway, number int, segment uint64) int {
+			return post(fmt.Sprintf("%s/live/%s/%d.ts", n.Gateways[gateway].URL(), key, number), "", clip.Segment(segment), time.Minute)
+		}
+		require.Equal(t, http.StatusOK, send(0, 20, 120))
+		n.tombola("channel", "end", name).ok()
+		for i := 1; i <= 2; i++ {
+			require.Equal(t, http.StatusConflict, send(0, 20+i, uint64(120+i)), name)
+		}
+		answer := make(chan int)
+		go func() { answer <- send(next.gateway, next.number, 1) }()
+		if next.number == 0 {
+			time.Sleep(100 * time.Millisecond)
+			send(0, 23, 123) // The ended one goes on meanwhile.
+		}
+		require.Equal(t, http.StatusOK, <-answer, name)
+	}
 }

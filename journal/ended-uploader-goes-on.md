@@ -8,10 +8,13 @@ If a new encoder had gone on air meanwhile, that file took the channel from it, 
 **Cause.** An order stops an encoder by closing its connection, and an uploader has none and reads no answers. The group forgot an uploader once its broadcast had ended, which is right only if it ended that itself.
 
 **Fix.** An uploader whose broadcast was ended for it is remembered as a replaced one is, so it stays out while a later sender is on air. After `end` it also stays out with no successor, for as long as it goes on.
-It starts again as a connection does, by a break that shows: it numbers from 0, its timestamps go back, or it pauses for 12 s. After a suspension it may go on, since nobody at its end did anything to stop it.
+That takes proof: its gateway must see each file follow the last by name, number and timestamps. Any break, a move, or a pause of 12 s is a new start, as a new connection is. After a suspension it may go on, since nobody at its end did anything to stop it.
 
-A rule by numbers alone was the first idea. It would have locked out for good an encoder that restarts and keeps counting, as ffmpeg does with `append_list`.
+**What failed.** A model-run test of the first form found two senders locked out for good.
 
-**Test.** The transcript `ordered-off.txt`, in the playlist package.
+- It held off any nearby number unless the gateway had seen the timestamps go back. An encoder that restarted and kept counting, at another gateway or under a new key, was taken for the old one, and each refusal renewed that.
+- The gateway still counted the refused uploader as its sender, and so refused every other. A file that the group fences no longer counts.
 
-**Cost.** A client that counted on going on by itself after `end` must now restart. One that restarts at once, keeps counting, and turns to a gateway that has not seen it, stays out until it pauses.
+**Tests.** The transcript `ordered-off.txt` in the playlist package, and `TestAnEndKeepsAnUploaderOffAndNobodyElse` in `e2e`.
+
+**Cost.** A client that counted on going on by itself after `end` must now restart.

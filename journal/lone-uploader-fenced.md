@@ -10,7 +10,9 @@
 
 The first form gave 503 however old the upload was. One uploader then retried its file 0 for 28 s, by when that looked like a restart.
 
-**Test.** `TestAnUploadThatItsOwnRetryHasOvertakenIsNotToldThatItWasReplaced`, in `e2e`.
+It also let a replaced uploader back in. Its retry was of the file before the number that the group expected of it, and could be as near to its successor's. A test with competing senders found that. The group now knows such a retry by its bytes.
+
+**Tests.** `TestAnUploadThatItsOwnRetryHasOvertakenIsNotToldThatItWasReplaced` in `e2e`, and `TestTheRetryOfAnUploadThatWasInFlightWhenItsSenderWasReplacedStaysOut` in the playlist package.
 
 **Cost.** Two more requests to the group for such an upload.
 

@@ -26,8 +26,11 @@ The test that was marked as failing asked for `fenced` at once. That would have 
 **The same mistake at one gateway.** A gateway forgot a sender once another had taken its place there. The first then came back with *any* higher number, if it had the same address, or with the next number under its own name, and its files went into its successor's broadcast.
 A gateway now keeps the replaced sender's last file, and treats one that follows on from it as a second sender's. A first form of this refused a restarted encoder's file that had overtaken the one before it, so such a file now waits its turn first.
 
-**Tests.** `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` in the playlist package. `TestAReplacedSenderThatReturnsFromAStallStaysOut` and `TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers` in `ingest`.
+**At its successor's gateway.** A model-run test with competing senders then found one that was refused at its own gateway, turned to its successor's, and was taken for that one skipping a few files. The successor's next files were too late.
+So any file that skips numbers now waits until the next in order is overdue. A sender that really has dropped files has usually let that time pass.
+
+**Tests.** `TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut` in `ingest`. `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` in the playlist package. `TestAReplacedSenderThatReturnsFromAStallStaysOut` and `TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers` in `ingest`.
 
 **Cost.** One upload is listed 1.5 s late when a successor moves to its forerunner's gateway, or moves at just its number. When a restarted encoder reaches its old numbers, one upload is not transcoded while it arrives, and waits 1 s or half its length if nothing shows whose it is.
 
-**What cannot be told.** If the successor is overdue too, whichever sends first has the channel. A gateway knows only the senders that it has seen, so one that returns at its successor's gateway, having never used it, is judged by its address and timestamps alone.
+**What cannot be told.** If the successor is overdue too, whichever sends first has the channel. A gateway knows only the senders that it has seen, so one that turns to its successor's gateway with exactly the next number, from the same address, is taken for that one.

@@ -58,7 +58,7 @@ type Request struct {
 	Upload, After segment.Upload
 	UploadHash    uint64
 	// These are as in playlist.Sender.
-	Prompt, Afresh bool
+	Prompt, GoesOn bool
 	LengthMs       uint32
 	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
 	Session uint64

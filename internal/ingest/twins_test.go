@@ -167,3 +167,18 @@ func TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers(t *testing.T)
 		})
 	}
 }
+
+func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		for seq := range 5 {
+			requests.Go(func() { u.ok(seq, rival(seq)) })
+			if time.Sleep(500 * time.Millisecond); seq < 4 {
+				requests.Go(func() { assert.Equal(u.t, http.StatusConflict, u.put(seq+5, piece(seq+5, 2000)).Code) })
+			}
+			time.Sleep(1500 * time.Millisecond)
+		}
+		requests.Wait()
+		assert.Equal(u.t, slices.Repeat([]int{2000}, 5), u.shape())
+	})
+}

@@ -203,7 +203,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, Upload: playlist.Upload(s.Upload), UploadHash: s.UploadHash,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows, After: playlist.Upload(s.After),
-			Prompt: s.Prompt, Afresh: s.Afresh, LengthMs: s.LengthMs, Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
+			Prompt: s.Prompt, GoesOn: s.GoesOn, LengthMs: s.LengthMs, Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
 		},
 	})
 	if errors.Is(err, playlist.ErrYields) {

@@ -58,6 +58,12 @@ func (t *turn) wait() {
 	})
 }
 
+func (t *turn) skips() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seq > t.next
+}
+
 // waitForLower returns when no upload with a lower number is being served.
 func (t *turn) waitForLower() {
 	t.until(func(earlier []*turn, _ bool) bool { return len(earlier) == 0 })

@@ -43,7 +43,7 @@ func (s *senders) isRival(sender string, seq int64) bool {
 	defer s.mu.Unlock()
 	_, rival := s.rivals[shortened(sender)]
 	twinned := s.twin != nil && time.Now().Before(s.twin.due)
-	return (rival || twinned || s.mayBeFormer(shortened(sender), seq)) && time.Now().Before(s.due)
+	return (rival || twinned || s.mayBeFormer(shortened(sender), seq) || s.skips(shortened(sender), seq)) && time.Now().Before(s.due)
 }
 
 // follows reports whether a file has the next name of the current sender.
@@ -110,6 +110,16 @@ func (s *senders) take(f *file) {
 		s.broken |= ^kept
 	}
 	s.last, s.due, s.heard = *f, nextDue(f), make(chan struct{})
+}
+
+// withdraw is for a file that was taken here, and that the playlist group has refused. Its sender is not on air, so it keeps nobody out.
+func (s *senders) withdraw(f *file) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.heard != nil && s.last.uploadID == f.uploadID {
+		close(s.heard)
+		s.due, s.heard = time.Now(), make(chan struct{})
+	}
 }
 
 // beginTerm is for a file that came when the current sender's was overdue. If it is another sender's, that one may only have stalled.

@@ -17,11 +17,13 @@ type file struct {
 	length       time.Duration
 	first, last  mpegts.Time
 	counters     mpegts.Counters
+	// skips says that those before it have been waited for, and have not come.
+	skips bool
 }
 
 func (in *incoming) file() *file {
 	first, last := in.upload.Bounds()
-	return &file{in.uploadID, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters}
+	return &file{in.uploadID, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters, false}
 }
 
 // ties are the ways in which one file can follow on from another.
@@ -36,9 +38,10 @@ const (
 
 const near = 500 * mpegts.TicksPerMs
 
-// overlaps reports whether f has a higher number than an earlier file, and yet begins before that one's end.
-func (f *file) overlaps(earlier *file) bool {
-	return f.seq > earlier.seq && f.first.Sub(earlier.last) < -near
+// continues reports whether f is an earlier file again, or surely its sender's next.
+func (f *file) continues(earlier *file) bool {
+	const ways = byNumber | byTimestamps
+	return f.sender == earlier.sender && (f.uploadID == earlier.uploadID || f.after(earlier)&ways == ways)
 }
 
 // after returns the ways in which f follows on from an earlier file.
@@ -71,11 +74,14 @@ type twin struct {
 	doubtful, alike bool
 }
 
-// mayBeFormer reports whether a file's number is the former sender's next, or fits neither sender and is past that one's.
-// Two that have sent the same bytes so far are as good as one.
+// mayBeFormer reports whether a file has the former sender's next name. Two that have sent the same bytes so far are as good as one.
 func (s *senders) mayBeFormer(sender string, seq int64) bool {
 	old := s.former
-	return old != nil && old.sender == sender && old.hash != s.last.hash && (seq == old.seq+1 || seq > old.seq && seq > s.last.seq+1)
+	return old != nil && old.sender == sender && old.hash != s.last.hash && seq == old.seq+1
+}
+
+func (s *senders) skips(sender string, seq int64) bool {
+	return sender == s.last.sender && seq > s.last.seq+1
 }
 
 // owns reports whether a file that has the current sender's name is that sender's. Otherwise it becomes the twin's newest.
@@ -89,8 +95,8 @@ func (s *senders) owns(f *file, how arrival) bool {
 		s.twin = t
 	}
 	if t == nil {
-		// A sender may move, or its clock may jump. Both at once is another sender.
-		if how == inOrder && (ours|s.broken)&(byHost|byTimestamps) != 0 {
+		// A sender may move, or its clock may jump. Both at once is another sender, and so are files that it skips before they are due.
+		if how == inOrder && !f.skips && (ours|s.broken)&(byHost|byTimestamps) != 0 {
 			return true
 		}
 		s.twin = &twin{last: *f, due: nextDue(f)}

@@ -51,6 +51,7 @@ type uploader struct {
 	lastName  segment.Upload
 	// lastFile is the last that was taken, and lastOffered may have been refused since.
 	lastFile, lastOffered *file
+	offeredAt             time.Time
 	// lastBroadcast is the number of the newest that it has had.
 	lastBroadcast uint64
 	// turnedAway says that the newest upload was refused as unplayable, or as another sender's.
@@ -103,6 +104,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	in.uploaded, in.unread = time.Now(), u.server.Unread(request.Came)
 	file := in.file()
 	how, first := u.foresee(file)
+	restarted := false
 	if first || how == repeated || how == late {
 		// A lower number may be an encoder's first since its restart, and then this is no retry.
 		turn.waitForLower()
@@ -113,7 +115,10 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	}
 	if first || how == late || how == renumbered {
 		// Without the group's word, one that is not late goes on to a Start, which asks again.
-		if err := in.recall(turn.stepAside); settled(err) || err != nil && how == late {
+		switch err := in.recall(turn.stepAside); {
+		case how == late && errors.Is(err, playlist.ErrConflict): // Its number was taken at another gateway, with other bytes.
+			how, restarted = renumbered, true
+		case settled(err), err != nil && how == late:
 			return in.answerBy(err)
 		}
 	} else if how == repeated {
@@ -123,6 +128,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	}
 	if turn.rejoin(); u.senders.isRival(file.sender, file.seq) {
 		turn.wait() // One that has only overtaken its own sender's must not be taken for the rival's.
+		file.skips = turn.skips()
 	}
 	if wait := u.senders.contest(file, how); wait != nil {
 		turn.stepAside() // The other sender's next upload must not wait for this one.
@@ -144,7 +150,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	how, earlier := u.classify(in.uploadID)
 	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
 	switch {
-	case replaced && how != inOrder:
+	case replaced && how != inOrder, restarted && how == late:
 		how = renumbered
 	case replaced:
 	case how == repeated && (superseded || !earlier.void(!u.running())):
@@ -155,7 +161,10 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
 	a, err := u.add(request, in, how)
-	if u.lastOffered = file; err != nil {
+	if u.lastOffered, u.offeredAt = file, time.Now(); err != nil {
+		if errors.Is(err, playlist.ErrFenced) {
+			u.senders.withdraw(file)
+		}
 		return in.answerBy(err)
 	}
 	turn.pass()
@@ -221,7 +230,7 @@ func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answ
 	if !u.running() || how == renumbered {
 		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
 		request.LengthMs = uint32(min(max(in.upload.Span(), 0), playlist.OffAir).Milliseconds())
-		request.Afresh = u.lastOffered != nil && in.file().overlaps(u.lastOffered)
+		request.GoesOn = u.lastOffered != nil && in.file().continues(u.lastOffered)
 		// The next number on another clock is an encoder that has restarted elsewhere.
 		if file := in.file(); how == inOrder && file.after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
 			request.After, request.Prompt = u.lastName, file.seq == u.lastFile.seq+1 && time.Since(u.lastTaken) < file.length+dueSlack
@@ -275,7 +284,7 @@ func (u *uploader) remember() error {
 func (u *uploader) forget() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if left := historyAge - time.Since(u.lastTaken); left > 0 {
+	if left := historyAge - time.Since(u.offeredAt); left > 0 {
 		u.expiry.Reset(left)
 		return
 	}

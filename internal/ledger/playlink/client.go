@@ -175,6 +175,7 @@ func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64,
 
 // Recall returns nil for an upload that has no place in the playlist. Otherwise its error is a *playlist.ListedUpload,
 // playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate for one that will never be listed whole.
+// It is playlist.ErrConflict if the uploader on air has used that number for other bytes.
 func (c *Client) Recall(ctx context.Context, channel string, u playlist.Upload, hash uint64) error {
 	result, err := c.call(ctx, playlist.Command{Op: playlist.OpRecall, Channel: channel, Upload: u, UploadHash: hash})
 	if result.Listed != nil {

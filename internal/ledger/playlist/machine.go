@@ -154,7 +154,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case OpUploaded:
 		return ch.noteWhole(cmd)
 	case OpRecall:
-		return ch.recall(cmd)
+		return ch.inquire(cmd)
 	case OpFinish:
 		return m.finish(ch, cmd)
 	case OpNote:

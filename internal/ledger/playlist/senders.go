@@ -38,9 +38,9 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
-	// LengthMs is that of its upload, and Afresh says that this one's timestamps begin before the last that its gateway saw had ended.
+	// LengthMs is that of its upload, and GoesOn says that this follows the last that its gateway saw, taken or not, by name, number and timestamps.
 	LengthMs uint32
-	Afresh   bool
+	GoesOn   bool
 
 	// early marks a Start from the first logs of version 5, which lacks those two, and must replay by the rules that it met.
 	early bool
@@ -59,7 +59,7 @@ func (s *Sender) Fields(c *canon.Codec) {
 	}
 	if flagged(c, &gone, &late); late {
 		canon.U32(c, &s.LengthMs)
-		c.Bool(&s.Afresh)
+		c.Bool(&s.GoesOn)
 	}
 	if c.Require(gone <= 1); c.Decoding() {
 		s.Gone, s.early = gone == 1, !late
@@ -241,8 +241,8 @@ func (s *senders) orderOff(now Time) {
 // holdsOff reports whether an upload is from an uploader that has gone on without a pause since it was ordered off, and notes it if so.
 func (s *senders) holdsOff(now Time, cmd *Command) bool {
 	u := cmd.Upload
-	if u.Sum == 0 || cmd.Sender.Afresh || u.Number <= 1 && cmd.Sender.After.Sum == 0 {
-		return false
+	if !cmd.Sender.GoesOn {
+		return false // Its numbers alone would keep out an encoder that has restarted, and keeps counting.
 	}
 	for i := range s.ousted {
 		if o := &s.ousted[i]; o.ordered && u.Number > o.from && o.distance(u.Number) != unrelated && now < (o.heard+Time(cmd.Sender.LengthMs)).Add(OffAir) {
@@ -285,15 +285,19 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 	}
 	// Encoders count from 0 or 1, so those are a new one's unless the gateway knows better.
 	elsewhere, is := cmd.Sender.After.Sum != 0 && after < 0, same
+	earlierRetry := again != nil && !replay && !cmd.Sender.early && !slices.Contains(run, *again)
 	for i := range s.ousted {
 		o := &s.ousted[i]
 		theirs := o.distance(u.Number)
+		if earlierRetry && theirs != unrelated {
+			theirs = 0
+		}
 		switch {
 		case theirs == unrelated || u.Number <= 1 && !elsewhere || after >= 0:
 			continue
 		case theirs == 0 && ours > 1, elsewhere && !own && (theirs < ours || cmd.Sender.Prompt): // It goes on where it left off, however long it has stalled.
 			return replaced, o
-		case !own && again == nil && (theirs == 0 || elsewhere):
+		case !own && (again == nil || earlierRetry) && (theirs == 0 || elsewhere):
 			is = either
 		}
 		if now >= o.heard.Add(Silence) {

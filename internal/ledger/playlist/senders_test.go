@@ -58,3 +58,17 @@ func TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut(t *testing
 		})
 	}
 }
+
+func TestTheRetryOfAnUploadThatWasInFlightWhenItsSenderWasReplacedStaysOut(t *testing.T) {
+	for files, want := range map[int]string{2: "FENCED", 3: "ON-ITS-WAY", 4: "ON-ITS-WAY"} {
+		l := newLeader()
+		play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+		for _, step := range []string{"start n1 upload=0", "list 1 0 a upload=0", "whole 1 1 upload=4", "start n2 upload=0 sum=2"} {
+			play("%s", step)
+		}
+		for i := range files {
+			require.Equal(t, "listed gw1", play("list 2 %d b%d upload=%[2]d sum=2", i+1, i))
+		}
+		require.Equal(t, want, play("start n3 upload=4 via=2"), "after %d of its successor's", files)
+	}
+}

@@ -26,7 +26,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, prompt=1, afresh=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, released=1, and for elect, lost=GATEWAY
+// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, prompt=1, goeson=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, released=1, and for elect, lost=GATEWAY
 // and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
@@ -87,7 +87,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), Ends: uint64(option["ends"])}
 		cmd.Sender.Yields, cmd.Sender.Gone, cmd.Sender.Prompt = option["yields"] == 1, option["gone"] == 1, option["prompt"] == 1
 		cmd.released, cmd.beforeV5 = option["released"] == 1, option["released"] == 1
-		cmd.Sender.LengthMs, cmd.Sender.Afresh = uint32(option["ms"]), option["afresh"] == 1
+		cmd.Sender.LengthMs, cmd.Sender.GoesOn = uint32(option["ms"]), option["goeson"] == 1
 		if number, ok := option["after"]; ok {
 			cmd.Sender.After = Upload{uint64(number), uint32(option["sum"])}
 		}

@@ -190,6 +190,14 @@ func (ch *channel) recall(cmd *Command) Result {
 	return Result{Listed: &ListedUpload{f.partial}}
 }
 
+// inquire runs Recall. A gateway that has had only an uploader's later files cannot tell by itself that a number is being used again.
+func (ch *channel) inquire(cmd *Command) Result {
+	if f, _ := ch.repeated(cmd); f == nil && slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number == cmd.Upload.Number }) {
+		return Result{Refusal: ErrConflict}
+	}
+	return ch.recall(cmd)
+}
+
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
 func (m *Machine) finish(ch *channel, cmd *Command) Result {
 	run := ch.senders.run()
