@@ -5,6 +5,7 @@
 | Test | Had been eased by | Now |
 |---|---|---|
 | The scenario `gateway-cut` | Second purchases from 5% of results to 48 cases, or 8% | Put back. The system was at fault, and [is fixed](bought-twice-after-a-pause.md): 12 runs had 6 to 8 cases, where they had 46 to 48 |
+| The audit's life of a task | 11 s to 15 s, when a worker was given 8 s to answer a cancel | Put back. The audit adds 4 s for recovery wherever it excuses a void, so 11 already covered the product's 14 s and a report. The 15 scenarios of the true build and two of `random-faults` pass. The later rule on books that wait keeps its 19 s |
 | `TestReplacingANode` | Retrying the addition of a node | Put back. It passed 150 times with the race detector on a crowded machine. Its one failure was never traced, and did not come again |
 | The allowance `check_elsewhere` | Being merged into two others, which lost its bound of 0 | Put back, with the bound in all three scenarios. It forgives nothing that those two did not |
 | The viewer of the fault tests | Trying every gateway twice | A gateway that is ready before and after, in one process, must answer the first request |
@@ -36,8 +37,7 @@ The bound is two-sided, so neither is looser. The test now has three depths, amo
 
 | | Why |
 |---|---|
-| The small `narrow-gateways` allows 7 gaps of 28 | It never allowed fewer. Four channels are admitted before anything shows that only three fit |
-| The audit gives a task 15 s, and not 11, to be voided | It is the product's 6 s and 8 s, and a second. The 8 s is what keeps a starved worker's pay |
+| The small `narrow-gateways` allows 7 gaps of 28 | It never allowed fewer. Four channels are admitted before anything shows that only three fit. Of 13 runs, ten had no gap, and the others 1, 5 and 6 on crowded cores, so the 3 of the full scenario would not hold |
 | The audit's page says that a starved worker can cause findings of P8 or P10 | It still can: [late results go unpaid](silent-worker-loses-pay.md) |
 | A read may come 500 ms after a gap is due | The scenario `strangers` still used it, once in 15 scenarios |
 | A lossy line adds three of TCP's timeouts to a message | The record has when a result was sent, and not when it arrived |

@@ -16,9 +16,9 @@ const (
 	redeemRounds = 12
 	// reportRounds covers a report that settles a book, or the silence by which a restarted gateway's last run counts as dead.
 	reportRounds = 4
-	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
-	// segment, 8 s for the answer to a cancel, and a second to spare.
-	taskLife = 15 * time.Second
+	// taskLife, with the recovery that follows it, is the longest from the end of a source until the ledger has the void of a
+	// task with no result: 6 s for the segment, 8 s for the answer to a cancel, and a second for the report.
+	taskLife = 11 * time.Second
 	// These make the keys under which the excess of a task's first ticket, its second ticket, and one that takes their place, are judged.
 	excessBit, extraBit, againBit = 1 << 63, 1 << 62, 1 << 61
 )
@@ -206,7 +206,7 @@ func (b *book) checkWait() {
 		return
 	}
 	round, length := b.awaitedUntil-1, time.Duration(b.ledger.rules.GetRoundMs())*time.Millisecond
-	settling := ticket.Round((taskLife+recovery)/length) + reportRounds
+	settling := ticket.Round((2*recovery+taskLife)/length) + reportRounds // The gateway has to recover first.
 	if round <= ticket.Round(b.last.Draw)+settling || b.seeds[round-settling] == nil || b.seeds[round] == nil {
 		return
 	}
