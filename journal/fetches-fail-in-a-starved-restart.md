@@ -16,8 +16,9 @@ That leaves the one other source, in `readers/door.go`: a new connection for a c
 
 Judging a newcomer again when its refusal is due, in case the wait had been one burst, did not help: 11 and 3 such fetches, against 2 and 15 without it. The waits last seconds. It was taken out.
 
-All of the refused fetches were of proofs and of small segments. The queue never refuses an answer that small, since that saves nothing, and turning a connection away costs as much as serving it.
+The refused fetches that I read were of proofs and of small segments. The queue never refuses an answer that small, since that saves nothing, and turning a connection away costs as much as serving it.
 So a channel is now closed to newcomers only while a large answer waits for it. `TestNoNewcomerIsTurnedAwayFromACrowdWhoseAnswersAreAllSmall` shows that.
+Two runs then had no such fetch, in 91,284 and 97,179. All six runs were on a machine whose other load varied.
 
 ## Still open
 

@@ -35,7 +35,7 @@ Newest first alone was my first guess, and left 29 of 100 in one run on a busy m
 Newest first [buried uploaders](https-buries-uploader.md), so it now holds only while callers give up.
 
 Handshakes were meant to have three quarters of the CPU, and by the costs had under half: a large answer that overdrew its batch was forgiven the rest. That debt is now carried over too.
-On a machine that other work kept busy, two runs each gave 57 and 38 late fetches without that, and 15 and 28 with it. The final code gave 42 on a busier one, and its slowest fetch took 3.1 s where it had been 5 to 7.
+On a machine that other work kept busy, two runs each gave 57 and 38 late fetches without that, and 15 and 28 with it. The final code gave 42 and 26, and its slowest fetch took 3.1 s where it had been 5 to 7.
 In the lab's `crowd`, one run each, no segment was incomplete, and the crowd loaded 7,719 segments before and 6,504 after.
 
 Giving handshakes all of the CPU was not tried: anybody who dialled could then stop a popular channel. Nor was telling callers apart by their hellos, since viewers of all channels use the same browsers.
