@@ -28,3 +28,4 @@ A backup may have been taken on either side of the loss, and nothing in it says 
 ## Cost
 
 `redo` reads its files twice, and holds the date of each change. What it lists, staff must enter by hand.
+If the two logs were lost with their folders, no file shows the fork. A backup that has the lost changes then passes for having as many of the later ones, in silence. That takes two lost disks, and no new backup afterwards.
