@@ -419,6 +419,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [upload-fenced-takes-back](upload-fenced-takes-back.md) | A replaced uploader took the channel back |
 | [upload-remainder-lost](upload-remainder-lost.md) | Frames of an upload that got 200 were never listed |
 | [upload-replaced-comes-back](upload-replaced-comes-back.md) | A replaced uploader took the channel back |
+| [upload-restart-after-a-move](upload-restart-after-a-move.md) | An uploader that restarted after a move lost its first files |
 | [upload-restart-loses-files](upload-restart-loses-files.md) | A restarted uploader's files got 200 or 410, and were not listed |
 | [upload-restart-taken-for-retry](upload-restart-taken-for-retry.md) | A restarted uploader's files got 200 and were not shown |
 | [upload-retry-false-200](upload-retry-false-200.md) | The retry of a half-listed upload got 200 |

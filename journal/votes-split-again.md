@@ -25,7 +25,7 @@ Members stand in turn, 75 ms apart, so no two share a tick. Two candidates can s
 
 ## Tests
 
-`TestScriptAVoteThatHasSplitDoesNotSplitAgain` makes 60 such elections. Before the fix one took five terms. The playlist link's tests no longer try a call again.
+`TestScriptAVoteThatHasSplitDoesNotSplitAgain` makes 60 such elections. Before the fix some took three terms or more. The playlist link's tests no longer try a call again.
 
 ## Cost
 

@@ -65,12 +65,12 @@ func TestScriptAVoteThatHasSplitDoesNotSplitAgain(t *testing.T) {
 			term := hosts[0].status[1].Term
 			hosts[0].crash()
 			w.connect(hosts)
-			for range 80 {
+			for ticks := 0; !hosts[1].status[1].Leading && !hosts[2].status[1].Leading; ticks++ {
+				require(ticks < 80, "there is no leader")
 				tick()
 			}
 			rounds := hosts[1].status[1].Term - term
-			require(hosts[1].status[1].Leading || hosts[2].status[1].Leading, "there is no leader")
-			require(rounds <= 3, "the election, and a handover to the second member, took %d terms", rounds)
+			require(rounds <= 2, "the election took %d terms", rounds)
 			if rounds > 1 {
 				splits++
 			}
