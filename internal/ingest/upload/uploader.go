@@ -159,6 +159,12 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, tooLate(in.seq, "was taken only in part")
 	case how == late:
 		return reply{}, tooLate(in.seq, "is not listed whole")
+	case how == inOrder && u.running() && !u.history.expects(in.seq):
+		// It would join the broadcast unasked, though it may be from a sender that this gateway has not seen replaced.
+		if err := in.recall(func() {}); errors.Is(err, playlist.ErrFenced) {
+			u.senders.withdraw(file)
+			return reply{}, err
+		}
 	}
 	a, err := u.add(request, in, how)
 	if u.lastOffered, u.offeredAt = file, time.Now(); err != nil {

@@ -154,7 +154,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case OpUploaded:
 		return ch.noteWhole(cmd)
 	case OpRecall:
-		return ch.inquire(cmd)
+		return ch.inquire(m.now, cmd)
 	case OpFinish:
 		return m.finish(ch, cmd)
 	case OpNote:

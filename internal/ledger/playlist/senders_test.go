@@ -72,3 +72,17 @@ func TestTheRetryOfAnUploadThatWasInFlightWhenItsSenderWasReplacedStaysOut(t *te
 		require.Equal(t, want, play("start n3 upload=4 via=2"), "after %d of its successor's", files)
 	}
 }
+
+func TestARecallKnowsTheNumberAtWhichAReplacedUploaderLeftOff(t *testing.T) {
+	l := newLeader()
+	play := func(step string) string { return l.play(t, strings.Fields(step)) }
+	for _, step := range []string{"start n1 upload=0", "list 1 0 a upload=5", "start n2 upload=0 sum=2", "list 2 1 b upload=0 sum=2"} {
+		play(step)
+	}
+	require.Equal(t, "FENCED", play("recall upload=6"))
+	require.Equal(t, "ok", play("recall upload=3 sum=2"))
+	play("wait 11000")
+	play("list 2 2 c upload=1 sum=2")
+	play("wait 1000")
+	require.Equal(t, "ok", play("recall upload=6 sum=2"), "the old one has not been heard since")
+}

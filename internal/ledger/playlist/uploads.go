@@ -190,12 +190,22 @@ func (ch *channel) recall(cmd *Command) Result {
 	return Result{Listed: &ListedUpload{f.partial}}
 }
 
-// inquire runs Recall. A gateway that has had only an uploader's later files cannot tell by itself that a number is being used again.
-func (ch *channel) inquire(cmd *Command) Result {
-	if f, _ := ch.repeated(cmd); f == nil && slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number == cmd.Upload.Number }) {
-		return Result{Refusal: ErrConflict}
+// inquire runs Recall. A gateway that has had only an uploader's later files cannot tell by itself that a number is being used again,
+// or that it is just where an uploader that was replaced a moment ago left off.
+func (ch *channel) inquire(now Time, cmd *Command) Result {
+	run, number, r := ch.senders.run(), cmd.Upload.Number, ch.recall(cmd)
+	again, _ := ch.repeated(cmd)
+	theirs := func(o ousted) bool {
+		return (number == o.next || number == o.from && again != nil) && now < o.heard.Add(OffAir)
 	}
-	return ch.recall(cmd)
+	switch {
+	case r.Refusal != 0 || r.Listed != nil || len(run) == 0:
+	case number > run[len(run)-1].Number+1 && ch.sending(now) && slices.ContainsFunc(ch.senders.ousted, theirs):
+		r.Refusal = ErrFenced
+	case again == nil && slices.ContainsFunc(run, func(f fate) bool { return f.Number == number }):
+		r.Refusal = ErrConflict
+	}
+	return r
 }
 
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
