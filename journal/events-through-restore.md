@@ -15,6 +15,8 @@ The test is `TestAGatewayThatHasNotHeardOfARestoreSendsNothingUnderOldIDs`. It c
 **Fix.** Each node now writes a line to its change log for each start and end that the webhook has taken. `redo` gives each channel's last to its playlist group, which drops the notices up to that one, and ends a broadcast that it has forgotten.
 The lines need no serial, since a channel's notices have an order of their own: by broadcast, and then by how often it has resumed. A restored ledger finds its broadcasts lost 12 s after it starts, long before staff have run `redo`, so it hands out no notice until its release.
 
+The first form ended any broadcast that the group was behind on. A model-run test found a publisher that went on with such a one, and had no event ever after. The group now only takes over the count, and finds it lost or resumed as usual.
+
 | Considered | Why not |
 |---|---|
 | Gateways remember what they have sent | Only those that ran from the start of the broadcast through the restore would know |

@@ -28,6 +28,7 @@ A gateway now keeps the replaced sender's last file, and treats one that follows
 
 **At its successor's gateway.** A model-run test with competing senders then found one that was refused at its own gateway, turned to its successor's, and was taken for that one skipping a few files. The successor's next files were too late.
 So any file that skips numbers now waits until the next in order is overdue. A sender that really has dropped files has usually let that time pass.
+That first refused a lone sender's files that had overtaken its own by over 300 ms, as a model-run test found. One that follows on once the missing files have come is now taken: `TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals`.
 That left two senders that turned to one gateway at once, so the gateway also asks the group about such a file, and refuses one at just the number where a replaced sender left off in the last 12 s. `TestARecallKnowsTheNumberAtWhichAReplacedUploaderLeftOff` has the group's side.
 
 **Tests.** `TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut` in `ingest`. `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` in the playlist package. `TestAReplacedSenderThatReturnsFromAStallStaysOut` and `TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers` in `ingest`.

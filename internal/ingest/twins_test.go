@@ -182,3 +182,28 @@ func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 		assert.Equal(u.t, slices.Repeat([]int{2000}, 5), u.shape())
 	})
 }
+
+func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
+	for _, late := range [][]int{{2}, {2, 3}} {
+		withUploads(t, func(u *uploads) {
+			var requests sync.WaitGroup
+			send := func(seq int) {
+				requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
+				time.Sleep(50 * time.Millisecond)
+			}
+			for seq := range 6 {
+				if !slices.Contains(late, seq) {
+					send(seq)
+				}
+			}
+			time.Sleep(800 * time.Millisecond)
+			for _, seq := range late {
+				send(seq)
+			}
+			time.Sleep(time.Second)
+			send(6)
+			requests.Wait()
+			assert.Equal(u.t, slices.Repeat([]int{2000}, 7), u.shape())
+		})
+	}
+}

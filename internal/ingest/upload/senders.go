@@ -73,18 +73,21 @@ func (s *senders) contest(f *file, how arrival) (wait func() error) {
 	if len(s.rivals) < maxRivals && !same {
 		s.rivals[f.sender] = false
 	}
-	heard, term := s.heard, s.terms
+	heard, term, due := s.heard, s.terms, s.due
 	return func() error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for s.heard == heard && time.Now().Before(s.due) && !s.alike() {
-			left := time.Until(s.due)
-			s.mu.Unlock()
-			select {
-			case <-heard:
-			case <-time.After(left):
-			}
-			s.mu.Lock()
+			s.awaitFile(s.due)
+		}
+		// It may only have overtaken its own sender's files, which are coming now.
+		for f.skips && s.skips(f.sender, f.seq) && time.Now().Before(due) {
+			s.awaitFile(due)
+		}
+		if f.skips && f.sender == s.last.sender && (f.after(&s.last)|s.broken)&allTies == allTies {
+			s.twin = nil
+			s.take(f)
+			return nil
 		}
 		if f.sender == s.last.sender && s.terms != term || !time.Now().Before(s.due) && !s.alike() {
 			s.take(f)
@@ -95,6 +98,17 @@ func (s *senders) contest(f *file, how arrival) (wait func() error) {
 		}
 		s.former = f
 		return s.refusal(f.sender)
+	}
+}
+
+// awaitFile lets the lock go until the next is taken, or the time has come.
+func (s *senders) awaitFile(until time.Time) {
+	heard := s.heard
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	select {
+	case <-heard:
+	case <-time.After(time.Until(until)):
 	}
 }
 

@@ -34,6 +34,7 @@ const (
 	byHost
 	byTimestamps
 	byCounters
+	allTies = byNumber | byHost | byTimestamps | byCounters
 )
 
 const near = 500 * mpegts.TicksPerMs

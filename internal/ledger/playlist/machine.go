@@ -123,7 +123,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		m.report(cmd.Channel, cmd.Report)
 		return Result{}
 	case cmd.Op == OpTold:
-		m.catchUp(cmd)
+		m.catchUp(cmd, out)
 		return Result{}
 	}
 	ch := m.channels[cmd.Channel]

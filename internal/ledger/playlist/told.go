@@ -49,7 +49,7 @@ func (ch *channel) hasAnnounced(t Told) bool {
 }
 
 // catchUp runs Told. It drops the notices that the service has had, and ends a broadcast that the group has forgotten.
-func (m *Machine) catchUp(cmd *Command) {
+func (m *Machine) catchUp(cmd *Command, out *Outcome) {
 	t := (&Notice{Subject: cmd.Channel, Broadcast: cmd.Broadcast, Turn: cmd.Report.Turn, Times: cmd.Report.Times}).told()
 	queue := &m.outbox.letters[broadcastQueue]
 	*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Subject == t.Channel && l.told().Compare(t) <= 0 })
@@ -58,10 +58,15 @@ func (m *Machine) catchUp(cmd *Command) {
 		return
 	}
 	if ch != nil {
-		if ch.announced, ch.debuts = announcedOver, nil; ch.broadcast.Number == t.Broadcast && ch.phase != ended && !ch.sending(m.now) {
-			ch.announced, ch.resumes = announcedLost, t.Times // A publisher may go on with it.
+		ch.announced, ch.debuts = announcedOver, nil
+		defer m.settle(ch, out)
+	}
+	if ch != nil && ch.broadcast.Number == t.Broadcast && ch.phase != ended {
+		// A publisher may go on with it, so it is lost or resumed by the usual rule.
+		if ch.announced, ch.resumes = announcedOnAir, t.Times; !t.OnAir {
+			ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, Time(0).Add(OffAir)))
 		}
-		m.timerHeap.schedule(ch)
+		return
 	}
 	if t.OnAir && !slices.ContainsFunc(*queue, func(l letter) bool { return l.Subject == t.Channel }) {
 		m.post(Notice{Subject: t.Channel, Broadcast: t.Broadcast, Turn: Lost, Times: t.Times})

@@ -29,6 +29,7 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
 				l, start := newLeader(), startOf("news", "nonce")
 				start.Announce = AnnounceAll
+				l.wait(Silence.Milliseconds())
 				for _, step := range []func(){
 					func() { l.apply(start) },
 					func() { l.list("news", 30_000) },
@@ -60,4 +61,24 @@ func TestABroadcastThatGoesOnAfterARestoreIsResumedUnderANewCount(t *testing.T) 
 	notices := l.deliver(broadcastQueue)
 	require.Len(t, notices, 1)
 	require.Equal(t, Told{"news", 1, 3, true}, notices[0].told())
+}
+
+func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
+	for onAir, want := range map[bool][]Told{
+		true:  {{"news", 1, 1, false}},
+		false: {{"news", 1, 2, true}, {"news", 1, 2, false}},
+	} {
+		l := newLeader()
+		l.wait(Silence.Milliseconds())
+		l.startAnnounced("first")
+		l.apply(Told{"news", 1, 1, onAir}.Command())
+		l.list("news", 30_000)
+		l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1})
+		var got []Told
+		for _, n := range l.deliver(broadcastQueue) {
+			require.NotEqual(t, Lost, n.Turn)
+			got = append(got, n.told())
+		}
+		require.Equal(t, want, got)
+	}
 }
