@@ -220,6 +220,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [api-odd-input](api-odd-input.md) | Five odd inputs got the wrong answer from the API |
 | [audio-under-another-id](audio-under-another-id.md) | Audio that the PMT listed under another id was silent |
 | [balancer-cuts-draining-encoder](balancer-cuts-draining-encoder.md) | The manual's balancer cut the encoders of a draining gateway |
+| [blank-lines-uncount-head](blank-lines-uncount-head.md) | Two empty lines switched the count of a head's lines off |
 | [boasting-pair-captures-checks](boasting-pair-captures-checks.md) | Two workers that overstated their speed got a channel's jobs and all their checks |
 | [bond-paid-twice](bond-paid-twice.md) | A bond was paid out twice |
 | [books-drawn-without-voids](books-drawn-without-voids.md) | Books were paid out without their voids |

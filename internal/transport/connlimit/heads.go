@@ -89,8 +89,8 @@ func (h *headCounter) count(data []byte) error {
 		if h.lineBytes += len(bytes.TrimSuffix(line, []byte("\r"))); !whole {
 			break
 		}
-		if h.lines > 0 && h.lineBytes == 0 {
-			h.reading.Store(false)
+		if h.lineBytes == 0 {
+			h.reading.Store(h.lines == 0) // Empty lines may come before a head.
 		} else if h.lines++; h.lines > maxHeadLines {
 			return errLongHead
 		}

@@ -60,6 +60,17 @@ func TestOnlyAHeadsLinesAreLimited(t *testing.T) {
 	require.True(t, ok())
 	_, _ = io.WriteString(conn, post(2000, 0))
 	require.False(t, ok())
+
+	// net/http passes over these after a POST.
+	for _, blank := range []string{"\r\n", "\r\n\r\n", "\n\n\n\n"} {
+		conn = dial(post(1, 1))
+		answers.Reset(conn)
+		require.True(t, ok())
+		_, _ = io.WriteString(conn, blank+post(90, 1))
+		require.True(t, ok(), "%q", blank)
+		_, _ = io.WriteString(conn, blank+post(2000, 0))
+		require.False(t, ok(), "%q", blank)
+	}
 }
 
 // net/http stops watching for a close once the next request has begun to arrive.
