@@ -39,7 +39,8 @@ func (b *Broadcast) AddUpload(u *segmenter.Upload, name segment.Upload, from int
 	// One that came in real time was not there before it was due.
 	b.upload, b.uploadUnread = name, min(unread, max(uploaded.Sub(b.uploadedBefore.Add(u.Span())), 0))
 	uploaded = uploaded.Add(-b.uploadUnread)
-	if inRealTime(uploaded.Sub(b.uploadedBefore), u.Span()) && b.due.After(uploaded) {
+	// One that was here long before the last is not ahead of real time either: the last was late.
+	if inRealTime(uploaded.Sub(b.uploadedBefore).Abs(), u.Span()) && b.due.After(uploaded) {
 		b.due = uploaded // Any lead that it had was a backlog.
 	}
 	b.uploaded, b.uploadedBefore = uploaded, uploaded

@@ -1,0 +1,24 @@
+# An upload that waited for the one before it was listed after its 6 s
+
+**Found by** the outside checker's `starved` and `links`, as segments that were still missing over 6 s after they were sent, and were then listed. A model traced all 32 of five runs.
+
+**How it showed.** Every one was an HTTP upload. The checker counts from when a file's first request began.
+
+| Cases | What happened |
+|---|---|
+| 4 | The ledger was starved. The file reached its gateway 2 s before the retry of the one ahead of it, and was listed 6.7 to 7.7 s after it had arrived. That breaks P2 |
+| 25 | The uploader timed out or was refused after 4 s or more, and sent the file to another gateway. No read lacked it 6 s after that request |
+| 2 | The body was slow to cross a collapsed link, and was listed at once |
+| 1 | A read lacked it at 6.1 s, while every node was starved. A listing that was proposed in time can commit late |
+
+**Cause.** Segments that come faster than real time are dated one length apart, so that a backlog is listed. A file that had come *before* its predecessor was taken for one of those.
+
+**Fix.** A file that arrived three quarters of its length before the last is dated by its own arrival, like one that arrived as long after.
+
+**A wrong guess.** I first took that case for the price of pacing a backlog. But a backlog's files overtake each other by milliseconds, and not by seconds.
+
+**Why the retries stay.** A file carries no time of its own, so each gateway ingests it when it arrives there. Often only a gateway that cannot reach the ledger knows of the first try. A publisher states its segment's age, and has no such case.
+
+**Test.** `TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt`, in `internal/ingest`.
+
+**Cost.** A file that waits 6 s for the one before it is now a gap.
