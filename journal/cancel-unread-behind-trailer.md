@@ -8,7 +8,8 @@ Other results came after their listings, and so [needed the allowance](late-resu
 **Cause.** A worker gave its engine a source's end as soon as it read the trailer. The cancel, or the end of the link, was already in its socket, some messages further on. The engine's goroutines then raced the reader for what CPU there was, and often won.
 
 **Fix.** The engine gets a source's end only once the reader has dealt with all that had reached the machine when the trailer was read. That is a count of bytes, fixed at that moment, so a busy link cannot put it off. Usually nothing is waiting.
-The same 12 s of that scenario then had 101 and 116 such results, in two runs. They also cover the start of the next fault.
+The same 12 s of that scenario then had 101, 116 and 295 such results, in three runs, the last on three cores and not five. They also cover the start of the next fault.
+Over the whole scenario the gain is small, since [its other faults](paid-for-and-not-listed.md) vary so much: 872 renditions of gaps were paid for before, and 728 to 803 after.
 
 | Considered | Why not |
 |---|---|

@@ -5,6 +5,7 @@
 **How it shows.** A result that arrives after its rendition is listed is paid only one time in 20, and the rest wait up to an hour for their worker to give more in time. Starved workers were up to 14% short when a run ended.
 
 **What was cured.** Most such results should never have been made: their cancels were [waiting to be read](cancel-unread-behind-trailer.md). And a result that crosses its cancel before the listing now counts toward the 20, since it cannot be a copy.
+With three starved workers, one run in two had ended 2.4% short before. With the first cure or both, one in four did, by 0.7%.
 
 **Why the rest stays.** Honest outputs are equal bit for bit, and a listed one is public. So only something that is made by the work, and is never published, could tell the two apart. These were tried on ffmpeg 5.1, or reasoned through:
 
