@@ -13,7 +13,7 @@ A node had a dispute only from its gateway, which files it once.
 ## The fix
 
 Each node lists its peers' disputes as a gateway does, and fetches the claims, rulings and evidence that it lacks. Its peers are the Raft members, so this needs no network file.
-A node is not `serving` until it has copied from enough peers to make a majority, since that word is what staff wait for before they replace the next.
+A node is not `serving` until it has copied from [every peer that answers](new-node-serves-without-disputes.md), since that word is what staff wait for before they replace the next.
 
 A copy keeps its age, or nodes would hand a dispute back and forth for ever. Evidence for which a node had no room is not fetched again, or a full node would download it every minute.
 The first version stopped at evidence that it could not fetch, so one torn file on the only peer kept a node from serving. The claim is now kept regardless, and the evidence is tried three times, and then each minute.

@@ -27,4 +27,4 @@ Two other cures failed. Giving only a first large chunk its own duration left wa
 
 ## Cost
 
-In a full fleet, a worker that keeps talking and holds a job back is hedged later by its backlog, which is at most about one segment's duration. One that falls silent is noticed as soon as before.
+In a full fleet, a worker that keeps talking and holds a job back is hedged later by its backlog, which is [at most 2 s](modest-withholder-is-never-hedged.md). One that falls silent is noticed as soon as before.

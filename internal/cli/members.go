@@ -11,6 +11,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/status"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 type memberResult struct {
@@ -100,7 +101,16 @@ type ledgerAdd struct {
 
 func (c ledgerAdd) Run(ctx context.Context, w io.Writer) error {
 	return c.members(ctx, w, func(ctx context.Context, ledger caller) (*tombolav1.Members, error) {
-		return ledger.AddMember(ctx, &tombolav1.Member{Name: string(c.Name), Address: string(c.Address)})
+		member := &tombolav1.Member{Name: string(c.Name), Address: string(c.Address)}
+		members, err := ledger.AddMember(ctx, member)
+		// Disputes are outside the log, and the node that is removed next may be the only one that has them.
+		for err == nil && askMember(ctx, ledger, member).State == "waiting" {
+			pace.Sleep(ctx, 100*time.Millisecond)
+		}
+		if err == nil && ctx.Err() != nil {
+			return nil, fmt.Errorf("%s is a member, but is still catching up; remove no node until `tombola ledger members` shows it as serving", c.Name)
+		}
+		return members, err
 	})
 }
 

@@ -200,12 +200,7 @@ func (s *service) serving() error {
 
 // hasDisputes reports whether this node has caught up with the others' dockets, so that the next can be replaced.
 // It is for a node whose groups serve, since only that knows its peers.
-func (s *service) hasDisputes() bool {
-	if !s.copiedDisputes.Load() && s.docket.HasCopied(s.peers()) {
-		s.copiedDisputes.Store(true)
-	}
-	return s.copiedDisputes.Load()
-}
+func (s *service) hasDisputes() bool { return s.docket.HasCopied(s.peers()) }
 
 // peers returns the addresses of the other members.
 func (s *service) peers() (addresses []string) {

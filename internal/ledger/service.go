@@ -35,8 +35,7 @@ type service struct {
 	voids     voidWait
 	edits     editPace
 	// disk is the folder's, and fullest is that or the change log's.
-	disk, fullest  atomic.Pointer[vfs.DiskUsage]
-	copiedDisputes atomic.Bool
+	disk, fullest atomic.Pointer[vfs.DiskUsage]
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {

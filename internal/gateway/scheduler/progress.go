@@ -17,6 +17,8 @@ const (
 	recoverable = 2
 	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
 	stuckAfter = time.Second
+	// longestQueue leaves a stuck attempt's hedge the time to be listed.
+	longestQueue = 2 * time.Second
 	// A worker's wait for a chunk is the time until that is queued, and any pause before it is written. One of them is at least half of it.
 	starvedAfter = work.SourceTimeout / 2
 	// A frame of pre-roll is only decoded, so it counts as this share of one.
@@ -194,18 +196,26 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 }
 
 // noteQueue follows each chunk. In a full fleet segments start late and in bunches, and a hedge of one that only waits its turn adds to the queue.
+// Whatever a worker says of its capacity, it owes the usual one, and real time on all that it has taken.
 func (s *Scheduler) noteQueue(a *attempt) {
 	if p := s.partOfWorker(a.worker); s.full(p) || p.trims && p.busy {
-		a.chunks[len(a.chunks)-1].queued = a.worker.backlog()
+		a.chunks[len(a.chunks)-1].queued = min(a.worker.backlog(max(a.worker.load.Capacity, a.worker.booking(), s.usualCapacity)), longestQueue)
 	}
 }
 
-// backlog is how long a worker needs for the chunks that it has not finished. Credit is a rate, and does not show that.
-func (w *Worker) backlog() (total time.Duration) {
+func (w *Worker) booking() (total work.CPU) {
+	for _, a := range w.attempts {
+		total += a.cost
+	}
+	return total
+}
+
+// backlog is how long a worker needs for the chunks that it has not finished, at that capacity. Credit is a rate, and does not show that.
+func (w *Worker) backlog(capacity work.CPU) (total time.Duration) {
 	for _, a := range w.attempts {
 		if a.finished < len(a.chunks) {
 			unfinished := time.Duration(a.chunks[len(a.chunks)-1].toMs-a.chunks[a.finished].fromMs) * time.Millisecond
-			total += time.Duration(float64(unfinished) * float64(a.cost) / float64(max(w.load.Capacity, 1)))
+			total += time.Duration(float64(unfinished) * float64(a.cost) / float64(max(capacity, 1)))
 		}
 	}
 	return total

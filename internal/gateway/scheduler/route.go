@@ -260,7 +260,7 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 			score += 0.5 // It may take far more than the credit that it holds.
 		}
 	}
-	return score + float64(w.backlog())/float64(waitPerScore)
+	return score + float64(w.backlog(w.load.Capacity))/float64(waitPerScore)
 }
 
 // lineShares estimates the share of a worker's uplink that its tasks from all gateways take, and the share that these jobs would.

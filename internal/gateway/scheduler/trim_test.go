@@ -76,6 +76,21 @@ func TestAFleetThatBarelyFitsTheLowestRenditionsLosesNoSegmentAndCatchesUp(t *te
 	}
 }
 
+func TestAWithholderThatStatesATinyCapacityIsHedgedInAFullFleet(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 6)
+	w.offer(120, 10*time.Second, w.stream)
+	for _, f := range w.fleet[:2] {
+		f.capacity, f.answer, f.history = 2, withhold, nil
+	}
+	all := w.offer(120, 40*time.Second, w.stream)
+	w.offer(120, segmentTime+gapAfter, w.stream)
+	require.NotEmpty(t, w.fleet[0].history)
+	for _, o := range all {
+		require.NotEmpty(t, o.Outputs)
+	}
+}
+
 // The backlog of the loss takes longer than that to clear. See journal/hedges-fed-a-backlog.md.
 func TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly(t *testing.T) {
 	t.Parallel()

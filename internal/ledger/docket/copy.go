@@ -18,6 +18,16 @@ import (
 // copyTries is how often a peer that lists its disputes is asked for evidence that does not come. It is asked again in its next era.
 const copyTries = 3
 
+// A peerState says how far this node's first pass through a peer's list has come.
+type peerState uint8
+
+const (
+	unasked peerState = iota
+	unreachable
+	copying
+	copied
+)
+
 // Copy fetches from the other nodes the disputes, rulings and evidence that this one missed or lost, until ctx ends.
 func (s *Store) Copy(ctx context.Context, peers Nodes) {
 	peers.each(ctx, func(ctx context.Context, address string) {
@@ -25,7 +35,10 @@ func (s *Store) Copy(ctx context.Context, peers Nodes) {
 		peers.follow(ctx, address, func(disputes []*pb.Dispute, _ bool, err error) bool {
 			// An older build has nothing to give.
 			if code := connect.CodeOf(err); err != nil && code != connect.CodeUnimplemented && code != connect.CodePermissionDenied {
+				s.note(address, unreachable)
 				return false
+			} else if len(disputes) > 0 {
+				s.note(address, copying)
 			}
 			var failure error
 			for _, listed := range disputes {
@@ -36,9 +49,8 @@ func (s *Store) Copy(ctx context.Context, peers Nodes) {
 			} else if failure != nil && ctx.Err() == nil {
 				slog.Warn("could not fetch a dispute's evidence from another node", "node", address, "error", failure)
 			}
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.copied[address], tries = true, 0
+			s.note(address, copied)
+			tries = 0
 			return true
 		})
 	})
@@ -74,15 +86,23 @@ func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, liste
 	return failure
 }
 
-// HasCopied reports whether this node, since it started, has copied from enough of its peers to make a majority with them.
+func (s *Store) note(address string, state peerState) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.peers[address] != copied {
+		s.peers[address] = state
+	}
+}
+
+// HasCopied reports whether this node, since it started, has copied from all peers that answer, and they make a majority with it.
+// Its own disk may be empty or old, so any one peer may be the last that has a dispute.
 func (s *Store) HasCopied(peers []string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	holders := 1
+	var count [copied + 1]int
 	for _, address := range peers {
-		if s.copied[address] {
-			holders++
-		}
+		count[s.peers[address]]++
 	}
-	return 2*holders > 1+len(peers)
+	s.caughtUp = s.caughtUp || count[unasked] == 0 && 2*(1+count[copied]) > 1+len(peers)
+	return s.caughtUp && count[copying] == 0
 }

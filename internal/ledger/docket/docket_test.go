@@ -33,7 +33,8 @@ type host struct {
 	dir   string
 	store atomic.Pointer[Store]
 	// fetches counts the calls for evidence.
-	fetches atomic.Int64
+	fetches    atomic.Int64
+	fetchTakes time.Duration
 	// delay says how long a filing takes to come, if it is set.
 	delay func(*pb.Dispute) time.Duration
 }
@@ -62,6 +63,9 @@ func (h *host) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb
 
 func (h *host) GetDispute(ctx context.Context, r *pb.GetDisputeRequest) (*pb.Dispute, error) {
 	h.fetches.Add(1)
+	if h.fetchTakes > 0 {
+		time.Sleep(h.fetchTakes)
+	}
 	return call(ctx, h, (*Store).GetDispute, r)
 }
 
@@ -276,7 +280,7 @@ func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) 
 		gateway.Rule(right, Cleared)
 		time.Sleep(time.Second)
 		kill()
-		synctest.Wait()
+		time.Sleep(2 * keptFor) // Or its clock is wrong.
 		restarted, _ := follow(t, hosts, withOutbox(t, disk))
 		require.True(t, restarted.View().Failed("news", receipt.Output), "it knows before it serves")
 		for _, h := range hosts {
@@ -426,6 +430,27 @@ func TestANodeHasCopiedOnlyOnceItMakesAMajorityWithItsSources(t *testing.T) {
 		time.Sleep(time.Second)
 		require.True(t, s.HasCopied(peers))
 	})
+}
+
+func TestNodesThatLackDisputesDoNotVouchForEachOther(t *testing.T) {
+	for _, late := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir(), fetchTakes: 10 * time.Second}}
+			receipt, evidence := signed("wrong")
+			require.NoError(t, hosts[2].start(t).file(&pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}, time.Now()))
+			holder := hosts[2].store.Swap(nil)
+			hosts[1].start(t)
+			hosts[0].join(t, hosts)
+			hasCopied := func() bool { return hosts[0].store.Load().HasCopied([]string{hosts[1].address(), hosts[2].address()}) }
+			time.Sleep(late)
+			require.True(t, late == 0 || hasCopied(), "two nodes serve without the third")
+			hosts[2].store.Store(holder)
+			time.Sleep(5 * time.Second)
+			require.False(t, hasCopied())
+			time.Sleep(6 * time.Second)
+			require.True(t, hasCopied())
+		})
+	}
 }
 
 func TestEvidenceThatAPeerCannotGiveHoldsUpNothingElse(t *testing.T) {

@@ -70,14 +70,15 @@ func (d *Docket) file(dispute *pb.Dispute) {
 	signal(d.changed)
 }
 
-// resume takes up what an earlier run left in the outbox.
+// resume takes up what an earlier run left in the outbox, however old its files seem: no node may have had it.
 func (d *Docket) resume() {
-	d.config.Outbox.sweep(time.Now())
-	for id, r := range d.config.Outbox.records {
+	kept := d.config.Outbox.records
+	for id, r := range kept {
+		r.filedAt = time.Now()
 		d.own[id] = r
 		d.filings = append(d.filings, &filing{id: id, dispute: &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling}, written: true, kept: true, took: map[string]bool{}})
 	}
-	slices.SortFunc(d.filings, func(a, b *filing) int { return d.own[a.id].filedAt.Compare(d.own[b.id].filedAt) })
+	slices.SortFunc(d.filings, func(a, b *filing) int { return kept[a.id].filedAt.Compare(kept[b.id].filedAt) })
 }
 
 // evidenceBytes is what the filings have in memory. The disputes of a segment share its source.

@@ -59,8 +59,9 @@ type Store struct {
 	records       map[proof.Hash]record
 	era, serial   uint64
 	evidenceBytes uint64
-	// copied holds the peers whose whole list this node has been through.
-	copied map[string]bool
+	// peers has those that have been asked. caughtUp stays set.
+	peers    map[string]peerState
+	caughtUp bool
 }
 
 type record struct {
@@ -75,7 +76,7 @@ type record struct {
 
 // OpenStore reads a node's folder, or makes it.
 func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
-	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, copied: map[string]bool{}, era: rand.Uint64() | 1}
+	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, peers: map[string]peerState{}, era: rand.Uint64() | 1}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
