@@ -13,7 +13,8 @@ The ledger went on in the same life, and gave the lost change's serial to anothe
 ## The fix
 
 Where one serial has two dates, the ledger went on without the earlier change, and all that followed it before the later. A redo leaves those out, and lists each as `Forked`.
-A backup may have been taken on either side of the loss, and nothing in it says which. So a redo also lists each later change whose serial the backup has.
+A backup may have been taken on either side of the loss, so the ledger keeps the serial and date of its last change. A redo also lists each change that is later than that, though the backup has its serial.
+My second fix only warned of that where a file showed the fork, and the same attempt lost two fundings in silence by losing those files too.
 
 | Option | Verdict |
 |---|---|
@@ -28,4 +29,3 @@ A backup may have been taken on either side of the loss, and nothing in it says 
 ## Cost
 
 `redo` reads its files twice, and holds the date of each change. What it lists, staff must enter by hand.
-If the two logs were lost with their folders, no file shows the fork. A backup that has the lost changes then passes for having as many of the later ones, in silence. That takes two lost disks, and no new backup afterwards.

@@ -4041,7 +4041,9 @@ type RedoResponse struct {
 	// A release has ended the redoing of all lives with names before this.
 	ClosedBeforeUnixMs int64 `protobuf:"varint,5,opt,name=closed_before_unix_ms,json=closedBeforeUnixMs,proto3" json:"closed_before_unix_ms,omitempty"`
 	// All that is owed, by "account NAME" or "operator NAME".
-	Debts         map[string]uint64 `protobuf:"bytes,6,rep,name=debts,proto3" json:"debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Debts map[string]uint64 `protobuf:"bytes,6,rep,name=debts,proto3" json:"debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// By the name of each life since money format 5.
+	LastChanges   map[int64]*LastChange `protobuf:"bytes,7,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4104,6 +4106,67 @@ func (x *RedoResponse) GetDebts() map[string]uint64 {
 	return nil
 }
 
+func (x *RedoResponse) GetLastChanges() map[int64]*LastChange {
+	if x != nil {
+		return x.LastChanges
+	}
+	return nil
+}
+
+// A LastChange is how far a life had come by itself, without any redo.
+type LastChange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Serial uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The latest date of its changes, as in a Change.
+	Time          string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastChange) Reset() {
+	*x = LastChange{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastChange) ProtoMessage() {}
+
+func (x *LastChange) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
+func (*LastChange) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *LastChange) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *LastChange) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
 type ReleaseWithdrawalsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4112,7 +4175,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4124,7 +4187,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4137,7 +4200,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type ReleaseWithdrawalsResponse struct {
@@ -4148,7 +4211,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4223,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4236,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 type GetNodeRequest struct {
@@ -4184,7 +4247,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4196,7 +4259,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4209,7 +4272,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type GetNodeResponse struct {
@@ -4231,7 +4294,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4306,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4319,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4321,7 +4384,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4396,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4451,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4463,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4537,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4486,7 +4549,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4604,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4553,7 +4616,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4657,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4606,7 +4669,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4647,7 +4710,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4722,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4764,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4713,7 +4776,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4833,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4782,7 +4845,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4886,7 +4949,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4898,7 +4961,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5046,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5058,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5043,7 +5106,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5118,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5098,7 +5161,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5173,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5221,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5170,7 +5233,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5211,7 +5274,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5286,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5264,7 +5327,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5276,7 +5339,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5321,7 +5384,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5333,7 +5396,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5346,7 +5409,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -5773,19 +5836,27 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"g\n" +
 	"\vRedoRequest\x12*\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\x12,\n" +
-	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\"\xdf\x02\n" +
+	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\"\x85\x04\n" +
 	"\fRedoResponse\x12<\n" +
 	"\brefusals\x18\x03 \x03(\v2 .tombola.v1.RedoResponse.RefusalR\brefusals\x12&\n" +
 	"\x05lives\x18\x04 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x121\n" +
 	"\x15closed_before_unix_ms\x18\x05 \x01(\x03R\x12closedBeforeUnixMs\x129\n" +
-	"\x05debts\x18\x06 \x03(\v2#.tombola.v1.RedoResponse.DebtsEntryR\x05debts\x1a5\n" +
+	"\x05debts\x18\x06 \x03(\v2#.tombola.v1.RedoResponse.DebtsEntryR\x05debts\x12L\n" +
+	"\flast_changes\x18\a \x03(\v2).tombola.v1.RedoResponse.LastChangesEntryR\vlastChanges\x1a5\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x1a8\n" +
 	"\n" +
 	"DebtsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x1b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
+	"\x10LastChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"8\n" +
+	"\n" +
+	"LastChange\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"\x1b\n" +
 	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
 	"\x0eGetNodeRequest\"\x9b\x03\n" +
@@ -5858,7 +5929,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -5915,96 +5986,98 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Life)(nil),                       // 52: tombola.v1.Life
 	(*RedoRequest)(nil),                // 53: tombola.v1.RedoRequest
 	(*RedoResponse)(nil),               // 54: tombola.v1.RedoResponse
-	(*ReleaseWithdrawalsRequest)(nil),  // 55: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 56: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 57: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 58: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),             // 59: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 60: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 61: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 62: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 63: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 64: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 65: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 66: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 67: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 68: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 69: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 70: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 71: tombola.v1.Change.Lives
-	nil,                                // 72: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 73: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 74: tombola.v1.RedoResponse.Refusal
-	nil,                                // 75: tombola.v1.RedoResponse.DebtsEntry
-	(*GetNodeResponse_Group)(nil),      // 76: tombola.v1.GetNodeResponse.Group
-	(*ChannelSettings)(nil),            // 77: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 78: tombola.v1.Account
-	(*Profile)(nil),                    // 79: tombola.v1.Profile
-	(*Channel)(nil),                    // 80: tombola.v1.Channel
-	(*Gateway)(nil),                    // 81: tombola.v1.Gateway
-	(*Operator)(nil),                   // 82: tombola.v1.Operator
-	(*Worker)(nil),                     // 83: tombola.v1.Worker
-	(*Engine)(nil),                     // 84: tombola.v1.Engine
-	(*Rules)(nil),                      // 85: tombola.v1.Rules
-	(*Conviction)(nil),                 // 86: tombola.v1.Conviction
-	(*Day)(nil),                        // 87: tombola.v1.Day
-	(*Draw)(nil),                       // 88: tombola.v1.Draw
-	(*Holder)(nil),                     // 89: tombola.v1.Holder
-	(*Book)(nil),                       // 90: tombola.v1.Book
-	(*Slice)(nil),                      // 91: tombola.v1.Slice
-	(*Tally)(nil),                      // 92: tombola.v1.Tally
-	(*Payment)(nil),                    // 93: tombola.v1.Payment
+	(*LastChange)(nil),                 // 55: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),  // 56: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 57: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 58: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 59: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),             // 60: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 61: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 62: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 63: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 64: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 65: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 66: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 67: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 68: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 69: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 70: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 71: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 72: tombola.v1.Change.Lives
+	nil,                                // 73: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 74: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 75: tombola.v1.RedoResponse.Refusal
+	nil,                                // 76: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 77: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 78: tombola.v1.GetNodeResponse.Group
+	(*ChannelSettings)(nil),            // 79: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 80: tombola.v1.Account
+	(*Profile)(nil),                    // 81: tombola.v1.Profile
+	(*Channel)(nil),                    // 82: tombola.v1.Channel
+	(*Gateway)(nil),                    // 83: tombola.v1.Gateway
+	(*Operator)(nil),                   // 84: tombola.v1.Operator
+	(*Worker)(nil),                     // 85: tombola.v1.Worker
+	(*Engine)(nil),                     // 86: tombola.v1.Engine
+	(*Rules)(nil),                      // 87: tombola.v1.Rules
+	(*Conviction)(nil),                 // 88: tombola.v1.Conviction
+	(*Day)(nil),                        // 89: tombola.v1.Day
+	(*Draw)(nil),                       // 90: tombola.v1.Draw
+	(*Holder)(nil),                     // 91: tombola.v1.Holder
+	(*Book)(nil),                       // 92: tombola.v1.Book
+	(*Slice)(nil),                      // 93: tombola.v1.Slice
+	(*Tally)(nil),                      // 94: tombola.v1.Tally
+	(*Payment)(nil),                    // 95: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	77,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	78,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	79,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	77,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	79,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	77,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	80,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	81,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	79,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	80,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	81,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	79,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	81,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	79,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	82,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	83,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	59,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	59,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	82,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	83,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	84,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	85,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	86,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	87,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	60,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	60,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	84,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	85,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	86,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	87,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	88,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	89,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	85,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	88,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	83,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	81,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	84,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	85,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	88,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	78,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	80,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	83,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	81,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	84,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	89,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	60,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	61,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	87,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	90,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	85,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	83,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	87,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	90,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	80,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	82,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	85,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	91,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	61,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	62,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	62,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	63,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	64,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	85,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	78,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	82,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	83,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	81,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	86,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	80,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	90,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	88,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	84,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	89,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	63,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	64,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	65,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	87,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	80,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	84,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	85,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	88,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	82,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	92,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	90,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	86,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	91,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -6012,121 +6085,123 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	14,  // 53: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	65,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	89,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	66,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	91,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	26,  // 58: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 59: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 60: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	66,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	67,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	68,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	83,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	69,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	86,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	71,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	62,  // 68: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	70,  // 69: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	73,  // 70: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	67,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	68,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	69,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	85,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	70,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	88,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	72,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	63,  // 68: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	71,  // 69: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	74,  // 70: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
 	51,  // 71: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
 	51,  // 72: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	74,  // 73: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	75,  // 73: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
 	52,  // 74: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	75,  // 75: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	76,  // 76: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	89,  // 77: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	91,  // 78: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	92,  // 79: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	78,  // 80: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	80,  // 81: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	84,  // 82: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	90,  // 83: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 84: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	86,  // 85: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	72,  // 86: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	92,  // 87: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	52,  // 88: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	45,  // 89: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 90: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 91: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 92: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 93: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 94: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 95: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 96: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 97: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 98: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 99: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 100: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 101: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 102: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 103: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 104: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 105: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 106: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 107: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 108: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 109: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 110: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 111: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 112: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 113: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 114: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 115: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 116: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 117: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 118: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 119: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	89,  // 120: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 121: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 122: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 123: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 124: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 125: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 126: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 127: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	78,  // 128: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	78,  // 129: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	78,  // 130: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	78,  // 131: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	78,  // 132: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	78,  // 133: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 134: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	80,  // 135: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	80,  // 136: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 137: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	82,  // 138: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	82,  // 139: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 140: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	82,  // 141: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	83,  // 142: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	83,  // 143: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 144: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	93,  // 145: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	86,  // 146: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	86,  // 147: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 148: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 149: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 150: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 151: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 152: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 153: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 154: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 155: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	84,  // 156: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	84,  // 157: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	89,  // 158: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 159: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 160: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 161: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 162: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 163: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 164: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 165: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	128, // [128:166] is the sub-list for method output_type
-	90,  // [90:128] is the sub-list for method input_type
-	90,  // [90:90] is the sub-list for extension type_name
-	90,  // [90:90] is the sub-list for extension extendee
-	0,   // [0:90] is the sub-list for field type_name
+	76,  // 75: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	77,  // 76: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	78,  // 77: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	91,  // 78: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	93,  // 79: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	94,  // 80: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	80,  // 81: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	82,  // 82: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	86,  // 83: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	92,  // 84: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 85: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	88,  // 86: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	73,  // 87: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	94,  // 88: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	52,  // 89: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	55,  // 90: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	45,  // 91: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 92: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 93: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 94: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 95: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 96: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 97: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 98: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 99: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 100: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 101: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 102: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 103: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 104: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 105: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 106: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 107: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 108: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 109: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 110: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 111: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 112: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 113: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 114: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 115: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 116: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 117: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 118: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 119: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 120: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 121: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	91,  // 122: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	58,  // 123: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 124: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 125: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 126: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 127: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 128: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	56,  // 129: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	80,  // 130: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	80,  // 131: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	80,  // 132: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	80,  // 133: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	80,  // 134: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	80,  // 135: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 136: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	82,  // 137: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	82,  // 138: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 139: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	84,  // 140: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	84,  // 141: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 142: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	84,  // 143: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	85,  // 144: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	85,  // 145: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 146: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	95,  // 147: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	88,  // 148: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	88,  // 149: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 150: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 151: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 152: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 153: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 154: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 155: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 156: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 157: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	86,  // 158: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	86,  // 159: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	91,  // 160: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	59,  // 161: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 162: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 163: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 164: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 165: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 166: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	57,  // 167: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	130, // [130:168] is the sub-list for method output_type
+	92,  // [92:130] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6163,7 +6238,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6174,7 +6249,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   77,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

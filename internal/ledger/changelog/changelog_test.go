@@ -94,40 +94,51 @@ func TestAnEarlierReleaseSeesThatItCannotReadTheLog(t *testing.T) {
 	require.Len(t, plan.Changes, 1)
 }
 
-// Two nodes of three lose their folders and copy the third, which was behind. Their logs are on other disks.
+// Two nodes of three lose their folders and copy the third, which was behind. So x, y, z and w are lost, and b and c get their serials.
 func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.T) {
-	dir, dates := t.TempDir(), "axyzwbc"
-	run := func(file string, first uint64, books string) string {
+	dir := t.TempDir()
+	change := func(serial int, book byte) *pb.Change {
+		date := time.Unix(int64(strings.IndexByte("axyzwbc", book)), 0).UTC().Format(time.RFC3339)
+		return &pb.Change{LifeUnixMs: 5, Serial: uint64(serial), Time: date, Change: &pb.Change_ReturnBook{ReturnBook: []byte{book}}}
+	}
+	run := func(file string, first int, books string) string {
 		path := filepath.Join(dir, file)
 		log, err := changelog.Open(path, ours)
 		require.NoError(t, err)
 		for i, book := range []byte(books) {
-			date := time.Unix(int64(strings.IndexByte(dates, book)), 0).UTC().Format(time.RFC3339)
-			log.Append(&pb.Change{LifeUnixMs: 5, Serial: first + uint64(i), Time: date, Change: &pb.Change_ReturnBook{ReturnBook: []byte{book}}})
+			log.Append(change(first+i, book))
 		}
 		require.NoError(t, log.Close())
 		return path
 	}
+	check := func(backup, redone string, listed int, files ...string) {
+		t.Helper()
+		last := change(len(backup), backup[len(backup)-1])
+		plan, err := changelog.Read(ours, &pb.RedoResponse{
+			Lives: []*pb.Life{{BeganUnixMs: 5, Changes: last.Serial}}, LastChanges: map[int64]*pb.LastChange{5: {Serial: last.Serial, Time: last.Time}},
+		}, files...)
+		require.NoError(t, err)
+		var books []byte
+		for _, c := range plan.Changes {
+			books = append(books, c.GetReturnBook()...)
+		}
+		require.Equal(t, redone, string(books), backup)
+		require.Empty(t, plan.Missing)
+		require.Len(t, plan.Forked, listed, backup)
+	}
 	run("ahead", 1, "axyzw")
 	ahead, behind, moved := run("ahead", 2, "bc"), run("behind", 1, "abc"), run("moved aside", 1, "axyzw")
-	check := func() {
-		for has, want := range []string{"abc", "bc", "c", ""} {
-			for _, files := range [][]string{{ahead}, {behind, ahead}, {moved, behind}} {
-				plan, err := changelog.Read(ours, &pb.RedoResponse{Lives: []*pb.Life{{BeganUnixMs: 5, Changes: uint64(has)}}}, files...)
-				require.NoError(t, err)
-				var books []byte
-				for _, c := range plan.Changes {
-					books = append(books, c.GetReturnBook()...)
-				}
-				require.Equal(t, want, string(books))
-				require.Empty(t, plan.Missing)
-				require.Len(t, plan.Forked, 4+max(has-1, 0), "the lost ones, and each that the backup may lack for one of those")
-			}
+	check("ax", "c", 1, behind) // The other logs were lost too, and b is listed all the same.
+	for range 2 {
+		for _, files := range [][]string{{ahead}, {behind, ahead}, {moved, behind}} {
+			check("a", "bc", 4, files...)
+			check("ab", "c", 4, files...)
+			check("abc", "", 4, files...)
+			check("ax", "c", 4, files...) // These are b, y, z and w.
+			check("axyzw", "", 2, files...)
 		}
+		// Nodes that are restored from a backup with the lost changes write those again.
+		run("ahead", 2, "xy")
+		run("behind", 2, "xy")
 	}
-	check()
-	// Nodes that are restored from a backup with the lost changes write those again.
-	run("ahead", 2, "xy")
-	run("behind", 2, "xy")
-	check()
 }

@@ -33,3 +33,15 @@ func (f *forks) abandoned(c *pb.Change) bool {
 	}
 	return false
 }
+
+// lacks says why a ledger does not have a change that is not to be redone, or "" if it has it. last is nil if the ledger never lived that life.
+func (f *forks) lacks(c *pb.Change, last *pb.LastChange) string {
+	hasSerial := c.Serial <= last.GetSerial()
+	switch lost := f.abandoned(c); {
+	case hasSerial && c.Time > last.Time:
+		return "the backup has a change in place of this one, which the ledger had lost with its disks"
+	case lost && (!hasSerial || !f.abandoned(&pb.Change{LifeUnixMs: c.LifeUnixMs, Serial: last.Serial, Time: last.Time})):
+		return "the ledger lost this with its disks, and went on without it"
+	}
+	return ""
+}

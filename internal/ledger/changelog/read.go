@@ -53,13 +53,9 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 				upgraded = max(upgraded, c.LifeUnixMs)
 			}
 			switch id := idOf(c); {
-			case forks.abandoned(c):
-				if id.life >= ledger.ClosedBeforeUnixMs {
-					forked["the ledger lost this with its disks, and went on without it: "+Line(c)] = true
-				}
-			case money.Has(lives[id.life], id.serial):
-				if forks.twice[id] && id.life >= ledger.ClosedBeforeUnixMs {
-					forked["a backup from before this has a lost change in its place, so see whether it is made: "+Line(c)] = true
+			case forks.abandoned(c), money.Has(lives[id.life], id.serial):
+				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
+					forked[why+": "+Line(c)] = true
 				}
 			case id.life < ledger.ClosedBeforeUnixMs:
 				closed[id] = true

@@ -35,8 +35,10 @@ func (s *state) log(c *pb.Change) {
 			s.claim(setting, c)
 		}
 	}
+	if c.Time = time.UnixMilli(s.now).UTC().Format(time.RFC3339); c.LifeUnixMs != 0 {
+		s.noteLast(c)
+	}
 	if s.hooks.Log != nil {
-		c.Time = time.UnixMilli(s.now).UTC().Format(time.RFC3339)
 		s.hooks.Log(c)
 	}
 }

@@ -50,6 +50,15 @@ func gain(life *pb.Life, serial uint64) {
 	life.Changes = max(life.Changes, serial)
 }
 
+// noteLast lets a redo tell the changes that a backup has from later ones that were given their serials.
+func (s *state) noteLast(c *pb.Change) {
+	l := s.lineage
+	if l.LastChanges == nil {
+		l.LastChanges = map[int64]*pb.LastChange{}
+	}
+	l.LastChanges[c.LifeUnixMs] = &pb.LastChange{Serial: c.Serial, Time: max(c.Time, l.LastChanges[c.LifeUnixMs].GetTime())}
+}
+
 func (s *state) lives() []*pb.Life { return append(slices.Clip(s.lineage.Earlier), s.lineage.Present) }
 
 func (s *state) life(name int64) *pb.Life {

@@ -42,7 +42,7 @@ func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 	for scope, debt := range s.debtors {
 		reply.Debts[scope] = *debt
 	}
-	reply.Lives = s.lives()
+	reply.Lives, reply.LastChanges = s.lives(), l.LastChanges
 	return reply, nil
 }
 

@@ -113,6 +113,7 @@ func (s *saga) plan(files ...string) *changelog.Plan {
 func (s *saga) redo(files ...string) (refused []string) {
 	plan := s.plan(files...)
 	require.Empty(s, plan.Missing)
+	require.Empty(s, plan.Forked)
 	for changes := range slices.Chunk(plan.Changes, money.MaxRedone) {
 		for _, r := range s.redoSome(changes...).Refusals {
 			refused = append(refused, r.Cause+": "+changelog.Line(changes[r.Index]))

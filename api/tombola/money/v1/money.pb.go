@@ -1208,7 +1208,8 @@ type Lineage struct {
 	// Payouts that were redone without their withdrawals, which a fuller log may yet bring.
 	PaidEarly []*Unlock `protobuf:"bytes,8,rep,name=paid_early,json=paidEarly,proto3" json:"paid_early,omitempty"`
 	// A book that is drawn by this round may be open in a backup, so its voids are logged.
-	BackedUpDraws uint64 `protobuf:"varint,9,opt,name=backed_up_draws,json=backedUpDraws,proto3" json:"backed_up_draws,omitempty"`
+	BackedUpDraws uint64                   `protobuf:"varint,9,opt,name=backed_up_draws,json=backedUpDraws,proto3" json:"backed_up_draws,omitempty"`
+	LastChanges   map[int64]*v1.LastChange `protobuf:"bytes,10,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1304,6 +1305,13 @@ func (x *Lineage) GetBackedUpDraws() uint64 {
 		return x.BackedUpDraws
 	}
 	return 0
+}
+
+func (x *Lineage) GetLastChanges() map[int64]*v1.LastChange {
+	if x != nil {
+		return x.LastChanges
+	}
+	return nil
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -1940,7 +1948,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +1960,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2005,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2017,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2155,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"forgetting\x12\x1d\n" +
 	"\n" +
 	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
-	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xbf\x04\n" +
+	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xe6\x05\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2158,14 +2166,19 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\rdeferred_from\x18\a \x01(\x04R\fdeferredFrom\x127\n" +
 	"\n" +
 	"paid_early\x18\b \x03(\v2\x18.tombola.money.v1.UnlockR\tpaidEarly\x12&\n" +
-	"\x0fbacked_up_draws\x18\t \x01(\x04R\rbackedUpDraws\x1aA\n" +
+	"\x0fbacked_up_draws\x18\t \x01(\x04R\rbackedUpDraws\x12M\n" +
+	"\flast_changes\x18\n" +
+	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x1aZ\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.tombola.money.v1.Lineage.StampR\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tombola.money.v1.Lineage.StampR\x05value:\x028\x01\x1aV\n" +
+	"\x10LastChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01\"\xee\x01\n" +
 	"\aConvict\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
 	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
@@ -2222,7 +2235,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
@@ -2243,118 +2256,122 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Requests)(nil),                     // 16: tombola.money.v1.Requests
 	(*Lineage_Stamp)(nil),                // 17: tombola.money.v1.Lineage.Stamp
 	nil,                                  // 18: tombola.money.v1.Lineage.StampsEntry
-	(*Convict_Refund)(nil),               // 19: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 20: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 21: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 22: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 23: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 24: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 25: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 26: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 27: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 28: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 29: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 30: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 31: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 32: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 33: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 34: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 35: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 36: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 37: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 38: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 39: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 40: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 41: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 42: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 43: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 44: tombola.v1.BackupRequest
-	(*v1.JoinWorkerRequest)(nil),         // 45: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 46: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 47: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 48: tombola.v1.Stub
-	(*v1.Life)(nil),                      // 49: tombola.v1.Life
-	(v1.Worker_Standing)(0),              // 50: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 51: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 52: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 53: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 54: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 55: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 56: tombola.v1.Day
-	(*v1.Book)(nil),                      // 57: tombola.v1.Book
+	nil,                                  // 19: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 20: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 21: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 22: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 23: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 24: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 25: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 26: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 27: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 28: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 29: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 30: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 31: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 32: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 33: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 34: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 35: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 36: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 37: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 38: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 39: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 40: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 41: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 42: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 43: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 44: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 45: tombola.v1.BackupRequest
+	(*v1.JoinWorkerRequest)(nil),         // 46: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 47: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 48: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 49: tombola.v1.Stub
+	(*v1.Life)(nil),                      // 50: tombola.v1.Life
+	(v1.Worker_Standing)(0),              // 51: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 52: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 53: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 54: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 55: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 56: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 57: tombola.v1.Day
+	(*v1.Book)(nil),                      // 58: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 59: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	21, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	22, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	23, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	24, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	25, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	26, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	27, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	28, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	29, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	30, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	31, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	22, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	23, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	24, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	25, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	26, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	27, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	28, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	29, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	30, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	31, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	32, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	5,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	32, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	33, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	6,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	33, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	34, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	35, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	36, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	34, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	35, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	36, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	37, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	7,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	37, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	38, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	39, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	40, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	41, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	38, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	39, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	40, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	41, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	42, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	42, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	43, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	44, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	43, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	44, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	45, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
 	2,  // 30: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	45, // 31: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	46, // 32: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	47, // 33: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	21, // 34: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	46, // 31: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	47, // 32: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	48, // 33: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	22, // 34: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	11, // 35: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	12, // 36: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
 	13, // 37: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
 	14, // 38: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
 	15, // 39: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	33, // 40: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	34, // 40: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
 	16, // 41: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	22, // 42: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	48, // 43: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	23, // 42: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	49, // 43: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
 	10, // 44: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
 	16, // 45: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
 	9,  // 46: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
 	2,  // 47: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	49, // 48: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	49, // 49: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	50, // 48: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	50, // 49: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
 	18, // 50: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
 	15, // 51: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 52: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	50, // 53: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	51, // 54: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	27, // 55: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	52, // 56: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	53, // 57: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	54, // 58: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	37, // 59: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	55, // 60: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	56, // 61: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	20, // 62: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	57, // 63: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 64: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	34, // 65: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	19, // 52: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	20, // 53: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	51, // 54: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	52, // 55: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 56: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	53, // 57: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	54, // 58: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	55, // 59: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 60: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	56, // 61: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	57, // 62: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 63: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	58, // 64: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 65: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	59, // 66: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 67: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2413,7 +2430,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
