@@ -122,7 +122,7 @@ func (c *Controller) Enter(now time.Time, ch Channel, onAir bool) *Refusal {
 		return nil
 	}
 	// Where a shortage has been proven, one that moves is likelier a newcomer that another gateway has sent away.
-	if s.Channel, s.calm = ch, 0; onAir && !c.limited() {
+	if s.Channel, s.calm = ch, 0; onAir && !c.limited(s) {
 		s.calm = establishedAfter
 	}
 	return c.enter(now, s)
@@ -140,20 +140,33 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 		return &Refusal{short, s.established()}
 	}
 	// After a pause, publishers have sent the same segments to several gateways. So one that moves counts once it has a position here.
-	s.since, s.onTrial = now, c.full(max(s.Work, c.typical[Fleet]))
+	s.since, s.onTrial = now, c.full(s, max(s.Work, c.typical[Fleet]))
 	c.count(s, !s.established() || !s.sentAwayAt.IsZero())
 	return nil
 }
 
-// full reports whether a limit is known, the link is past its estimate, or the workers would be nearlyFull with so much more.
-func (c *Controller) full(work float64) bool {
-	link := c.gauges[Link].Estimate
-	return c.limited() || link > 0 && c.demand[Link] > link || c.demand[Fleet]+work > nearlyFull*c.gauges[Fleet].Estimate
+// full reports whether a limit is known, the link is past its estimate, or a channel's workers would be nearlyFull with so much more.
+func (c *Controller) full(s *seat, work float64) bool {
+	if link := c.gauges[Link].Estimate; c.limited(s) || link > 0 && c.demand[Link] > link {
+		return true
+	} else if c.tierOf(s.RateCap) >= 0 {
+		return c.overfilled(s, dearCost{whole: work}, nearlyFull)
+	}
+	return c.demand[Fleet]+work > nearlyFull*c.gauges[Fleet].Estimate
 }
 
-func (c *Controller) limited() bool {
-	// A full link makes publishers move by itself, before any cut.
-	return c.gauges[Link].late() || slices.ContainsFunc(c.gauges[:], func(g gauge) bool { return !math.IsInf(g.proof(), 1) })
+// limited reports whether something that the channel needs has proven short.
+func (c *Controller) limited(s *seat) bool {
+	for r := range Resources {
+		if tier := c.tierOf(s.RateCap); r == Fleet && tier >= 0 {
+			if c.dearer[tier].Overfull {
+				return true
+			}
+		} else if !math.IsInf(c.gauges[r].proof(), 1) {
+			return true
+		}
+	}
+	return c.gauges[Link].late() // A full link makes publishers move by itself, before any cut.
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
@@ -161,7 +174,7 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {
-		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, dearCost{whole[r], least[r]}) {
+		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, dearCost{whole[r], least[r]}, 1) {
 			continue
 		}
 		g := &c.gauges[r]

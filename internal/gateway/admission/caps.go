@@ -38,9 +38,9 @@ func (c *Controller) addDear(limit ticket.Rate, cost dearCost, times float64) {
 	}
 }
 
-// overfilled reports whether a channel would overfill a tier, from its own up. A tier carries all channels that can pay
+// overfilled reports whether a channel would overfill that share of a tier, from its own up. A tier carries all channels that can pay
 // for no dearer one. For an established channel only lowest renditions count, and only a tier that has proven too small. One always fits.
-func (c *Controller) overfilled(s *seat, more dearCost) bool {
+func (c *Controller) overfilled(s *seat, more dearCost, share float64) bool {
 	sums := make([]dearCost, len(c.dearer))
 	for limit, cost := range c.dear {
 		if i := c.tierOf(limit); i >= 0 {
@@ -54,7 +54,7 @@ func (c *Controller) overfilled(s *seat, more dearCost) bool {
 		if s.established() {
 			taken, cost, counts = sum.least, more.least, tier.Overfull || !s.sentAwayAt.IsZero() && s.refused
 		}
-		if counts && i >= c.tierOf(s.RateCap) && taken > cost/1000 && taken+cost > tier.Credit/(1+checkShare) {
+		if counts && i >= c.tierOf(s.RateCap) && taken > cost/1000 && taken+cost > share*tier.Credit/(1+checkShare) {
 			return true
 		}
 	}
@@ -73,7 +73,7 @@ func (c *Controller) relieveDear(now time.Time) {
 			}
 			cost := s.dear
 			c.count(s, false)
-			if c.overfilled(s, cost) {
+			if c.overfilled(s, cost, 1) {
 				c.refuse(now, Fleet, i)
 			} else {
 				c.count(s, true)

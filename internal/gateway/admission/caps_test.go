@@ -86,3 +86,17 @@ func TestNewcomersThatDearWorkersCannotCarryWholeAreSentAway(t *testing.T) {
 	w.run(2 * segmentTime)
 	require.Equal(t, 4, levels(rich)[admission.Refused])
 }
+
+func TestFullCheapWorkersKeepNoChannelOfTheDearOnesNew(t *testing.T) {
+	for credit, want := range map[float64]bool{50: false, 2.4: true} {
+		w, _ := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: credit})
+		w.resize(7) // The cheap ones are short, too.
+		var rich *channel
+		for _, rich = range w.add(2, time.Second, 0) {
+			rich.RateCap, rich.elsewhere = 100, true
+		}
+		w.run(12 * time.Second)
+		require.Zero(t, rich.refused)
+		require.Equal(t, want, rich.newcomer, "with a credit of %v", credit)
+	}
+}

@@ -21,7 +21,13 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	c.observedAt = now
 	stalled := c.review(now, span)
 
-	short, full := false, c.full(0)
+	slowed := map[*seat]bool{}
+	for _, s := range c.order {
+		if !s.established() && s.onTrial && c.full(s, 0) {
+			slowed[s] = true
+		}
+	}
+	var short [Resources]bool
 	for r := range Resources {
 		g := &c.gauges[r]
 		if stalled && !g.late() {
@@ -30,13 +36,19 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		g.observe(now, span, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
 		// A link or a machine that is a little too full takes long to be late.
-		short = short || (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
+		short[r] = (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
 	c.relieveDear(now)
 	for _, s := range c.order {
-		if !short && full && s.onTrial {
+		short := short
+		if tier := c.tierOf(s.RateCap); tier >= 0 {
+			short[Fleet] = c.dearer[tier].Trimmed
+		}
+		switch {
+		case slices.Contains(short[:], true):
+		case slowed[s]:
 			s.calm += min(span, pause) / probeFactor
-		} else if !short {
+		default:
 			s.calm += min(span, pause)
 		}
 	}
