@@ -136,7 +136,9 @@ func TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap(t *testing.T) {
 			v, due := n.viewer(b.channel), a.began.Add(2*time.Second+deadline)
 			require.True(t, v.await(n.Gateways[1], "240p", a.Position+1)[0].gap)
 			// The first frame covers 125 ms, which the gateway counts as having passed.
-			require.WithinRange(t, time.Now(), due.Add(-125*time.Millisecond), due.Add(time.Second))
+			// The ledger errs towards old by its rounding, and by the delay of the quickest echo that it has had lately.
+			const firstFrame, clockError = 125 * time.Millisecond, 20 * time.Millisecond
+			require.WithinRange(t, time.Now(), due.Add(-firstFrame-clockError), due.Add(time.Second))
 			require.Empty(t, v.review(a.Position+1))
 			n.requireBoughtOnce(n.Gateways[0])
 			payroll.all = log.offered()

@@ -12,4 +12,11 @@ With the workers kept silent on purpose it failed at once. It then failed in 3 o
 
 **Test.** The new case `leaves_as_its_workers_stall` has the stall in every run.
 
-Reading gave two other candidates. The gap might come a round trip early; that was never seen, and its bound is unchanged. And tickets were once replaced where the test expected them to be cut down; they are now [always cut down](refused-with-third-unspent.md).
+Reading gave two other candidates. One is below. And tickets were once replaced where the test expected them to be cut down; they are now [always cut down](refused-with-third-unspent.md).
+
+## A gap that was 0.9 ms early
+
+A later full run failed the test's lower bound on the gap's time, by 0.9 ms. The ledger knows a gateway's clock only between two bounds, and takes the one that makes a segment older: 3 ms of rounding, and the delay of an echo.
+It must, or a gap could be late, which P2 forbids. So no correct build keeps a bound that allows no error. The test had passed because showing a gap took longer than that, until [gaps were made on time](late-gaps.md).
+
+The bound now allows 20 ms. The one fault that it has caught made gaps 100 ms early.
