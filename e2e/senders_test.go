@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -263,4 +264,24 @@ func TestAnEndKeepsAnUploaderOffAndNobodyElse(t *testing.T) {
 		}
 		require.Equal(t, http.StatusOK, <-answer, name)
 	}
+}
+
+// See journal/ended-uploader-goes-on.md.
+func TestAnEndKeepsAnUploaderOffThoughAnotherComesAndGoes(t *testing.T) {
+	t.Parallel()
+	const symptom = "the ended uploader is on air again"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1})
+	key := n.createChannel("news").StreamKey
+	send := func(name string, body []byte) int {
+		return post(fmt.Sprintf("%s/live/%s/%s", n.Gateways[0].URL(), key, name), "", body, time.Minute)
+	}
+	require.Equal(t, http.StatusOK, send("20.ts", clip.Segment(120)))
+	n.tombola("channel", "end", "news").ok()
+	require.Equal(t, http.StatusConflict, send("21.ts", clip.Segment(121)))
+	require.Equal(t, http.StatusOK, send("0.ts", clip.Segment(1)))
+	require.Equal(t, http.StatusOK, send("index.m3u8", []byte("#EXTM3U\n0.ts\n#EXT-X-ENDLIST\n")))
+	require.Equal(t, http.StatusConflict, send("22.ts", clip.Segment(122)), symptom)
 }

@@ -18,3 +18,6 @@ That takes proof: its gateway must see each file follow the last by name, number
 **Tests.** The transcript `ordered-off.txt` in the playlist package, and `TestAnEndKeepsAnUploaderOffAndNobodyElse` in `e2e`.
 
 **Cost.** A client that counted on going on by itself after `end` must now restart.
+
+**Still open.** If another uploader comes and goes at the same gateway, the ended one is on air again afterwards. The gateway follows one chain of files for each key, and the other's break it.
+A second chain would mend that, but could lock out a successor that sends the same film and reaches the old one's last number, so it was not built. `TestAnEndKeepsAnUploaderOffThoughAnotherComesAndGoes` is marked as failing. To keep an uploader off for good, rotate the key.

@@ -27,9 +27,10 @@ The test that was marked as failing asked for `fenced` at once. That would have 
 A gateway now keeps the replaced sender's last file, and treats one that follows on from it as a second sender's. A first form of this refused a restarted encoder's file that had overtaken the one before it, so such a file now waits its turn first.
 
 **At its successor's gateway.** A model-run test with competing senders then found one that was refused at its own gateway, turned to its successor's, and was taken for that one skipping a few files. The successor's next files were too late.
-So any file that skips numbers now waits until the next in order is overdue. A sender that really has dropped files has usually let that time pass.
-That first refused a lone sender's files that had overtaken its own by over 300 ms, as a model-run test found. One that follows on once the missing files have come is now taken: `TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals`.
-That left two senders that turned to one gateway at once, so the gateway also asks the group about such a file, and refuses one at just the number where a replaced sender left off in the last 12 s. `TestARecallKnowsTheNumberAtWhichAReplacedUploaderLeftOff` has the group's side.
+So a gateway asks the group about a file that skips numbers. If a replaced sender left off just there, or if this gateway has seen one replaced in the last minute, the file waits until the next in order is overdue.
+
+Making every such file wait failed twice. It refused a lone sender's files that had overtaken its own by over 300 ms, and then those that skipped a file for good. One that follows on once the missing files have come is now taken, and with no replaced sender nothing waits.
+The tests of that are `TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals`, `TestALoneSendersFileThatSkipsOneForGoodIsTaken` and `TestARecallKnowsTheNumberAtWhichAReplacedUploaderLeftOff`.
 
 **Tests.** `TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut` in `ingest`. `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` in the playlist package. `TestAReplacedSenderThatReturnsFromAStallStaysOut` and `TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers` in `ingest`.
 

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -11,7 +12,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 // counted gives a piece's video the continuity counters of one long stream, which began with first.
@@ -168,8 +173,19 @@ func TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers(t *testing.T)
 	}
 }
 
+// An ousting pipeline's playlist group knows of an uploader that was replaced before its file 5.
+type ousting struct{ recording }
+
+func (*ousting) RecallUpload(_ context.Context, _ string, u segment.Upload, _ uint64) error {
+	if u.Number == 5 {
+		return playlist.ErrFenced
+	}
+	return nil
+}
+
 func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 	withUploads(t, func(u *uploads) {
+		u.server = upload.New(ingest.NewServer(&ousting{recording{pipeline: u.pipeline}}))
 		var requests sync.WaitGroup
 		for seq := range 5 {
 			requests.Go(func() { u.ok(seq, rival(seq)) })
@@ -186,6 +202,8 @@ func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
 	for _, late := range [][]int{{2}, {2, 3}} {
 		withUploads(t, func(u *uploads) {
+			u.ok(0, piece(100, 2000)) // With no sender before it, a file waits only 300 ms.
+			time.Sleep(4 * time.Second)
 			var requests sync.WaitGroup
 			send := func(seq int) {
 				requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
@@ -203,7 +221,18 @@ func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
 			time.Sleep(time.Second)
 			send(6)
 			requests.Wait()
-			assert.Equal(u.t, slices.Repeat([]int{2000}, 7), u.shape())
+			assert.Equal(u.t, append([]int{2000, -2000}, slices.Repeat([]int{2000}, 6)...), u.shape())
 		})
 	}
+}
+
+func TestALoneSendersFileThatSkipsOneForGoodIsTaken(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.ok(0, piece(0, 2000))
+		var ahead sync.WaitGroup
+		ahead.Go(func() { u.ok(3, piece(3, 2000)) })
+		time.Sleep(800 * time.Millisecond)
+		assert.Equal(u.t, http.StatusGone, u.put(1, piece(1, 2000)).Code)
+		ahead.Wait()
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -17,13 +18,14 @@ type file struct {
 	length       time.Duration
 	first, last  mpegts.Time
 	counters     mpegts.Counters
-	// skips says that those before it have been waited for, and have not come.
+	came         time.Time
+	// skips says that those before it have been waited for and have not come, and that a sender which was replaced may have sent it.
 	skips bool
 }
 
 func (in *incoming) file() *file {
 	first, last := in.upload.Bounds()
-	return &file{in.uploadID, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters, false}
+	return &file{in.uploadID, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters, time.Now(), false}
 }
 
 // ties are the ways in which one file can follow on from another.
@@ -79,6 +81,14 @@ type twin struct {
 func (s *senders) mayBeFormer(sender string, seq int64) bool {
 	old := s.former
 	return old != nil && old.sender == sender && old.hash != s.last.hash && seq == old.seq+1
+}
+
+// pastFormer reports whether a file may be that of a sender which was replaced a moment ago, and has dropped some since.
+func (s *senders) pastFormer(f *file) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	old := s.former
+	return old != nil && old.sender == f.sender && f.seq > old.seq && time.Since(old.came) < playlist.Silence
 }
 
 func (s *senders) skips(sender string, seq int64) bool {

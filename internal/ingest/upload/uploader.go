@@ -128,7 +128,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	}
 	if turn.rejoin(); u.senders.isRival(file.sender, file.seq) {
 		turn.wait() // One that has only overtaken its own sender's must not be taken for the rival's.
-		file.skips = turn.skips()
+		file.skips = turn.skips() && (u.senders.pastFormer(file) || errors.Is(in.recall(func() {}), playlist.ErrFenced))
 	}
 	if wait := u.senders.contest(file, how); wait != nil {
 		turn.stepAside() // The other sender's next upload must not wait for this one.
