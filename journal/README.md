@@ -310,18 +310,23 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [low-cap-closes-admission](low-cap-closes-admission.md) | An account with a low rate cap had other accounts refused |
 | [lower-rate-declines-jobs](lower-rate-declines-jobs.md) | An operator that lowered its rate had its own worker decline jobs |
 | [member-order-ignored](member-order-ignored.md) | The order of `--member` was ignored |
+| [modest-withholder-is-never-hedged](modest-withholder-is-never-hedged.md) | In a trimmed fleet, a withholder that stated a tiny capacity was never hedged |
 | [moved-encoder-loses-segment-to-cap](moved-encoder-loses-segment-to-cap.md) | An encoder that moved lost a segment to its channel's cap |
 | [negative-offsets](negative-offsets.md) | Negative composition offsets lost and bunched pictures |
+| [new-node-serves-without-disputes](new-node-serves-without-disputes.md) | Two nodes that lacked disputes vouched for each other |
 | [old-disk-of-grown-ledger](old-disk-of-grown-ledger.md) | A ledger that was grown from one node split on an old disk |
 | [old-key-fences-new-encoder](old-key-fences-new-encoder.md) | An encoder with a rotated key threw the new one off |
 | [old-name-escapes-limits](old-name-escapes-limits.md) | A deleted name escaped staff's limits |
 | [one-address-takes-handshakes](one-address-takes-handshakes.md) | One address could take every HTTPS handshake |
 | [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
 | [orientation-lapses](orientation-lapses.md) | A picture turned back after its third keyframe |
+| [outbox-dropped-by-wrong-clock](outbox-dropped-by-wrong-clock.md) | A gateway that restarted a day later deleted its unfiled disputes |
 | [overturn-pardons-later-verdict](overturn-pardons-later-verdict.md) | A redone overturn also pardoned a later verdict |
+| [owner-has-a-channel-forgotten](owner-has-a-channel-forgotten.md) | An owner could have a suspension and its usage forgotten |
 | [paid-for-and-not-listed](paid-for-and-not-listed.md) | Work that is paid for can become a gap |
 | [paid-segment-refused-for-memory](paid-segment-refused-for-memory.md) | An encoder's segment could be refused for memory after it was mostly paid for |
 | [parameter-set-lost-with-its-frame](parameter-set-lost-with-its-frame.md) | A parameter set was lost with the frame that brought it |
+| [past-senders-keep-the-places](past-senders-keep-the-places.md) | Senders that have gone keep their places in a gateway's registry |
 | [pause-drops-encoders](pause-drops-encoders.md) | A gateway that woke from a pause dropped its encoders as idle |
 | [paused-ledger-admits-broadcasts](paused-ledger-admits-broadcasts.md) | A paused ledger let encoders on air, with only gaps |
 | [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
@@ -370,7 +375,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [restore-splits-ledger](restore-splits-ledger.md) | A node that missed a restore joined it, and the ledger split |
 | [result-not-handed-in](result-not-handed-in.md) | Two kinds of result were never handed in on the next link |
 | [retired-keys-starve-gateways](retired-keys-starve-gateways.md) | Retired and banned keys made a small fleet look large |
-| [retried-upload-is-new](retried-upload-is-new.md) | Uploads that seemed to be listed after their 6 s |
+| [retried-upload-is-new](retried-upload-is-new.md) | An upload that waited for the one before it was listed after its 6 s |
 | [retry-after-holds-all](retry-after-holds-all.md) | One channel's `Retry-After` or 410 silenced every gateway |
 | [revoked-admin-key-goes-on-serving](revoked-admin-key-goes-on-serving.md) | A console and an API outlived their admin key |
 | [rising-rate-loses-frames](rising-rate-loses-frames.md) | Frames were lost or misplaced when their rate rose |
@@ -405,6 +410,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [stop-leaves-tickets](stop-leaves-tickets.md) | A gateway that stopped cleanly left a vanished worker's tickets standing |
 | [stream-key-in-health](stream-key-in-health.md) | A mistyped upload URL showed the stream key in health and logs |
 | [task-arrives-after-ban](task-arrives-after-ban.md) | A task could reach a worker over 10 s after its ban |
+| [thrifty-channel-keeps-others-on-trial](thrifty-channel-keeps-others-on-trial.md) | One thrifty channel kept all others new for a minute |
 | [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
 | [unfiled-evidence-outside-memory](unfiled-evidence-outside-memory.md) | Evidence that was not yet filed lay outside `memory_mb` |
 | [unknown-fields-bloat](unknown-fields-bloat.md) | An owner grew every node with fields that no build knows |

@@ -34,5 +34,5 @@ Asking for every channel at its first use was simpler, but each failover in ever
 
 ## Cost
 
-A forgotten channel's usage and suspension are gone, any account can take its name, and its broadcasts are numbered from 1 again. If a backup still has the old channel and `redo` gives the name to another account, that one inherits the old usage.
+A forgotten channel's usage is gone, any account can take its name, and its broadcasts are numbered from 1 again. If a backup still has the old channel and `redo` gives the name to another account, that one inherits the old usage.
 The store gives up 1/64 of a gateway's first 4 GB, and 1/128 of the rest. Both logs have a new command.

@@ -598,6 +598,8 @@ type Channel struct {
 	Limits *Limits `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
 	// Never stored. It is set for gateways, and in the reply to a request that sets the stream key.
 	SrtPassphrase string `protobuf:"bytes,12,opt,name=srt_passphrase,json=srtPassphrase,proto3" json:"srt_passphrase,omitempty"`
+	// A deleted channel is not forgotten before this round.
+	KeptUntil     uint64 `protobuf:"varint,13,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,13 @@ func (x *Channel) GetSrtPassphrase() string {
 		return x.SrtPassphrase
 	}
 	return ""
+}
+
+func (x *Channel) GetKeptUntil() uint64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
 }
 
 // Limits are what the admin last set of a channel. They outlast its deletion.
@@ -2133,7 +2142,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xa6\x03\n" +
+	"\x0f_max_frame_rate\"\xc5\x03\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2149,7 +2158,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04ends\x18\n" +
 	" \x01(\rR\x04ends\x12*\n" +
 	"\x06limits\x18\v \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12%\n" +
-	"\x0esrt_passphrase\x18\f \x01(\tR\rsrtPassphrase\"\xa5\x01\n" +
+	"\x0esrt_passphrase\x18\f \x01(\tR\rsrtPassphrase\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\r \x01(\x04R\tkeptUntil\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +

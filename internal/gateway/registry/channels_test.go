@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -162,5 +164,34 @@ func TestAChannelThatCouldNotBeAskedForIsNotDenied(t *testing.T) {
 		c.down = true
 		require.True(t, c.MayExist(t.Context(), "c1"))
 		require.True(t, c.Fresh())
+	})
+}
+
+func TestSendersThatHaveGoneKeepNoPlaceFromThoseOnAir(t *testing.T) {
+	const symptom = "a channel on air was dropped"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(t)
+		for i := range places / 2 {
+			past := fmt.Sprint("past", i)
+			c.apply(&moneyv1.Command{Change: &moneyv1.Command_CreateAccount{CreateAccount: &v1.CreateAccountRequest{Name: past, Owner: c.random()}}})
+			c.create(past, past)
+			c.send(past)
+		}
+		time.Sleep(time.Hour)
+		onAir := []string{"a", "b", "c", "d"}
+		for _, name := range onAir {
+			c.create(name, "acme")
+			c.send(name)
+		}
+		for i := range 2 * places {
+			c.create(fmt.Sprint("idle", i), "beta")
+			c.sync()
+		}
+		for _, name := range onAir {
+			require.NotNil(t, c.Channel(name), symptom)
+		}
 	})
 }

@@ -149,6 +149,9 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 
 func (s *state) replaceChannel(old, changed *pb.Channel) {
 	a := s.accounts[old.Account]
+	if changed.KeptUntil = 0; changed.Deleted && s.since(version5) {
+		changed.KeptUntil = s.round + roundsIn(s.rules, keptFor)
+	}
 	s.channels[old.Name], a.channels[slices.Index(a.channels, old)] = changed, changed
 	if old.Deleted {
 		a.deleted = slices.DeleteFunc(a.deleted, func(c *pb.Channel) bool { return c == old })

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -15,6 +16,8 @@ import (
 const (
 	// keptDeleted is for each account.
 	keptDeleted = 100_000
+	// keptFor outlasts a month's bill. An owner could otherwise erase its usage by deleting enough channels.
+	keptFor = 62 * 24 * time.Hour
 	// Forgetting takes a while, and begins this far before a limit on names.
 	forgettingRoom     = 50_000
 	maxNamesPerAccount = maxChannelsPerAccount + keptDeleted + forgettingRoom
@@ -35,7 +38,7 @@ func (s *state) checkRoom(a *account, name string, old *pb.Channel) error {
 	case live >= maxChannelsPerAccount, old == nil && len(s.channels) >= maxChannels:
 		return Refuse(Full, "the limit is %d channels in an account and %d in all", maxChannelsPerAccount, maxChannels)
 	case old == nil && len(a.channels) >= maxNamesPerAccount:
-		return Refuse(Full, "account %q has deleted channels faster than the ledger forgets them; try again in a minute", a.Name)
+		return Refuse(Full, "account %q has deleted channels faster than the ledger forgets them, which takes 62 days; use a deleted name again", a.Name)
 	case leaving:
 		return Refuse(Taken, "channel %q was deleted, and is being forgotten; try again in a few minutes, or choose another name", name)
 	}
@@ -53,8 +56,9 @@ func (s *state) surplus() (all [][]*pb.Channel) {
 	})
 	room, overAll := maxForgetting-len(s.forgetting), len(s.channels)+forgettingRoom-maxChannels
 	for _, a := range accounts {
-		if count := min(max(len(a.deleted)-keptDeleted, overAll), len(a.deleted), room); count > 0 {
-			all, room, overAll = append(all, slices.Clone(a.deleted[:count])), room-count, overAll-count
+		free := slices.DeleteFunc(slices.Clone(a.deleted), func(c *pb.Channel) bool { return c.Suspended || c.KeptUntil > s.round })
+		if count := min(max(len(a.deleted)-keptDeleted, overAll), len(free), room); count > 0 {
+			all, room, overAll = append(all, free[:count]), room-count, overAll-count
 		}
 	}
 	return all

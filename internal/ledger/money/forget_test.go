@@ -89,3 +89,30 @@ func TestAFullLedgerForgetsTheChannelsOfTheAccountThatHasDeletedMost(t *testing.
 		require.Equal(t, fmt.Sprint("beta-", i), n.Name)
 	}
 }
+
+func TestAnOwnerCannotHaveASuspensionOrRecentUsageForgotten(t *testing.T) {
+	rules := shortRules()
+	rules.RoundMs = 60_000
+	w := newWorld(t, rules)
+	for _, name := range []string{"pirate", "billed"} {
+		w.must(as("acme"), fresh(name, "acme"))
+		w.must(admin, &pb.UpdateChannelRequest{RequestId: w.id(), Name: name, Suspended: new(name == "pirate")})
+		w.must(as("acme"), &pb.UpdateChannelRequest{RequestId: w.id(), Name: name, Delete: true})
+	}
+	forgotten := func() (all []string) {
+		w.must(nil, &moneyv1.Forget{})
+		names, _ := w.m.Forgetting()
+		for _, n := range names {
+			all = append(all, n.Name)
+		}
+		return all
+	}
+	young := twinOf(t, w.m)
+	w.advance(62 * 24 * 60)
+	w.stock("acme", 100_000, true)
+	require.Equal(t, []string{"acme-0", "billed"}, forgotten())
+
+	w.m = young
+	w.stock("acme", 100_000, true)
+	require.Equal(t, []string{"acme-0", "acme-1"}, forgotten())
+}

@@ -164,7 +164,7 @@ func confirmed(t require.TestingT, m *money.Machine, withMoney bool) string {
 		w.Probation, w.HeldUntil = 0, min(w.HeldUntil, 1)
 	}
 	for _, c := range all.Channels {
-		if proto.Size(c.Settings) == 0 {
+		if c.KeptUntil = min(c.KeptUntil, 1); proto.Size(c.Settings) == 0 {
 			c.Settings = nil
 		}
 	}
