@@ -43,6 +43,8 @@ Of the same 2,000 streams, 22 are still spoilt. `21d8135` spoils each of those t
   Holding them back until their B-frames come would need frames to be taken out of a segment that has begun to leave. It was not tried.
 - A jump while both tracks pause, or as they return. Neither can measure it, and the segmenter reads no clock. Sound can be lost, or be out of sync for seconds.
 
+The fix also [lost sound that took back its own hole](sound-takes-back-its-hole.md). That entry has more of what is left.
+
 ## Tests
 
 In `internal/ingest/segmenter`: `TestAJumpInOrNearAPauseOrAMuteLosesNothing`, `TestMixturesOfPausesClumpsMutesAndJumpsLoseNothing` and `TestAKeyframeThatComesLateInANewSizeKeepsTheFramesAfterIt`.

@@ -37,7 +37,7 @@ That is tested again at every frame of sound.
 
 ## What cannot be told
 
-A fault in a track's first 1.5 s, or one that meets a stall or a detour of one track, can look like a step of one track. The sound is then right again after up to twice the fault's size and a second, and not at the next keyframe.
+A fault in a track's first second, or one that meets a stall or a detour of one track, can look like a step of one track. The sound is then right again after up to twice the fault's size and a second, and not at the next keyframe.
 Sound that claims a time 1 to 5 s ahead for over 0.75 s is believed, so it is wrong for that much longer after it has come back.
 When video alone comes back from a detour, the sound that passes in the 0.2 s which that takes to prove, and any that leads it, is still wrong. The property test allows exactly these three.
 It first allowed the longer time for any two faults within 2 s. Jumps, strays and mutes that meet now get none: see [jumps in pauses](jumps-in-pauses.md).

@@ -16,9 +16,20 @@ An upload is listed whole before it is answered, so its last frames are judged w
 At a file's end, a step that is unproven is taken for a stray, unless the other track bears it out or shows that this one paused. That guess is safe: if the step is real, the next file shows it again, and it is taken there.
 A display time that strays alone is treated likewise. Where the sound's leap is proven and the pictures' is in the next file, those come late, and are [no longer dropped](jumps-in-pauses.md).
 
+## What the fix caused
+
+A model-run review suspected that a real pause at a file's end could now misplace a picture. It could. 1,500 uploads had a pause of 0.3 to 4 s in a file's last ten pictures. None lost a frame, and 97 misplaced some.
+
+- In 3, a step of the decoding times was taken for a stray, though earlier display times had announced it. Such a step is now believed.
+- In 85, video with B-frames paused just before the file's last picture. That picture is shown when the pause begins, and not when it ends. Before the fix it kept its time, and 30 of these had one or two discontinuities.
+  No rule can get both this and the stray right. The two files were compared, and have the same frames and timestamps. Only the next file differs, and this one must be listed before that comes.
+  Believing up to a second more was tried. A stray of 1 s then lost a picture, so the guess that loses nothing stays.
+- In 9, which the fix did not cause, the pause fell between two files whose sound was sent ahead. The last picture is held to the end of that sound, so the next file's first pictures are shown up to that much late. No fix was tried.
+
 ## Tests
 
-`TestAStrayAtTheEndOfAnUploadCostsNothing` and `TestAJumpNearTheEndOfAnUploadLosesNothing`, in `internal/ingest/segmenter`.
+`TestAStrayAtTheEndOfAnUploadCostsNothing` and `TestAJumpNearTheEndOfAnUploadLosesNothing`, in `internal/ingest/segmenter`, with `TestAPauseThatBFramesAnnounceNearTheEndOfAnUploadMovesNoPicture`.
+`TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` and `TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture` are marked as failing.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -89,6 +90,53 @@ func TestAJumpNearTheEndOfAnUploadLosesNothing(t *testing.T) {
 		requireAllOnce(t, v, inputs, "a jump")
 		require.LessOrEqual(t, v.discontinuities, 1)
 	})
+}
+
+// misplacedByAPause uploads a film that pauses so many pictures before its second file ends. It returns those that are not shown at their time.
+func misplacedByAPause(t *testing.T, f film, before int, length int64, m mixture) (misplaced []int) {
+	key := numberOf(f.frames[files(f.frames)[1]].Frame)
+	m.pauses = spans{{int64(key-before) * f.step / milli, length}}
+	inputs, times := m.inputs(f)
+	inputs = inputs[:files(inputs)[3]]
+	v := upload(t, inputs)
+	requireAllOnce(t, v, inputs, "a pause")
+	require.Zero(t, v.discontinuities)
+	pictures, _ := v.played()
+	for n, shown := range pictures {
+		if off := int64(shown[0].at) - times[n]; max(off, -off) > 2*milli {
+			misplaced = append(misplaced, n)
+		}
+	}
+	return misplaced
+}
+
+func TestAPauseThatBFramesAnnounceNearTheEndOfAnUploadMovesNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, f := range closedFilms(t) {
+		for before := 2; before < 10; before++ {
+			for _, length := range []int64{300, 2400} {
+				require.Empty(t, misplacedByAPause(t, f, before, length, mixture{bundle: 16, lag: 400}), "%d ms, %d pictures before the end, in %s", length, before, f.name)
+			}
+		}
+	}
+}
+
+// The file is the same as one whose last display time strays. See journal/upload-ends-in-stray.md.
+func TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "a picture was moved") {
+		return
+	}
+	require.Empty(t, misplacedByAPause(t, shoot(t, 30, pyramid), 1, 1500, mixture{bundle: 1}), "a picture was moved")
+}
+
+// The file's sound reaches past the next keyframe, and the last picture is held for it. See journal/upload-ends-in-stray.md.
+func TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "a picture was moved") {
+		return
+	}
+	require.Empty(t, misplacedByAPause(t, shoot(t, 30, x264+"keyint=45:bframes=0"), 0, 1500, mixture{bundle: 1, lag: -300}), "a picture was moved")
 }
 
 func TestUploadsWhoseSoundIsSentAheadAreEachListedWhole(t *testing.T) {

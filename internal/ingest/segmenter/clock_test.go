@@ -241,36 +241,66 @@ func (r *trial) play(t require.TestingT, live func(int) bool, excused ...[2]int6
 	return v
 }
 
+// spoil strikes the trial with faults, in the order of their times, and returns the spans that they may cost.
+func (r *trial) spoil(faults ...fault) (spoilt [][2]int64) {
+	settled, owed, alone := int64(filmStart+second), int64(0), true
+	for _, f := range faults {
+		until := f.strike(r.inputs, r.clean)
+		if f.kind == "detour" && f.audio && f.by > 0 && f.by <= 6*second {
+			until += f.by // Sound that has claimed a time up to 5 s ahead of the video, which it may lag, is given it.
+		} else if f.kind == "detour" && !f.audio {
+			until += 600 * milli // Sound that leads has passed by the time that the video's return is certain.
+		}
+		// A fault in a track's first frames, or one that meets a detour or a stall, can look like a step of one track alone.
+		// The other track is then given time to follow, and sound that has run ahead must be caught up with.
+		if f.from >= settled {
+			owed, alone = 0, false
+		}
+		meets := owed > 0 || alone
+		owed, alone = owed+min(max(f.by, -f.by, f.to-f.from), 8*second), alone || f.kind == "detour" || f.kind == "stall"
+		if meets && alone {
+			until = max(until, settled) + 2*owed + second
+		}
+		settled = max(settled, until+2*second)
+		spoilt = append(spoilt, [2]int64{f.from - second, r.keyAfter(until)})
+	}
+	return spoilt
+}
+
 func TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync(t *testing.T) {
 	t.Parallel()
 	all := films(t)
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawTrial(t, all)
-		var spoilt [][2]int64
-		settled, owed, alone := int64(filmStart+3*second/2), int64(0), true
+		var faults []fault
 		for _, ms := range slices.Sorted(slices.Values(rapid.SliceOfN(rapid.Int64Range(0, 18_000), 1, 3).Draw(t, "times"))) {
-			f := drawFault(t, filmStart+ms*milli, "jump", "stray", "detour", "stall", "mute")
-			until := f.strike(r.inputs, r.clean)
-			if f.kind == "detour" && f.audio && f.by > 0 && f.by <= 6*second {
-				until += f.by // Sound that has claimed a time up to 5 s ahead of the video, which it may lag, is given it.
-			} else if f.kind == "detour" && !f.audio {
-				until += 600 * milli // Sound that leads has passed by the time that the video's return is certain.
-			}
-			// A fault in a track's first frames, or one that meets a detour or a stall, can look like a step of one track alone.
-			// The other track is then given time to follow, and sound that has run ahead must be caught up with.
-			if f.from >= settled {
-				owed, alone = 0, false
-			}
-			meets := owed > 0 || alone
-			owed, alone = owed+min(max(f.by, -f.by, f.to-f.from), 8*second), alone || f.kind == "detour" || f.kind == "stall"
-			if meets && alone {
-				until = max(until, settled) + 2*owed + second
-			}
-			settled = max(settled, until+2*second)
-			spoilt = append(spoilt, [2]int64{f.from - second, r.keyAfter(until)})
+			faults = append(faults, drawFault(t, filmStart+ms*milli, "jump", "stray", "detour", "stall", "mute"))
 		}
-		r.play(t, drawPace(t), spoilt...)
+		r.play(t, drawPace(t), r.spoil(faults...)...)
 	})
+}
+
+func TestSoundInLongMessagesThatTakesBackItsOwnHoleIsInSyncAtOnce(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	ms := func(kind string, from, to, by int64, byArrival bool) fault {
+		return fault{kind, filmStart + from*milli, filmStart + to*milli, by * milli, true, byArrival}
+	}
+	for name, c := range map[string]struct {
+		film   int
+		lag    int64
+		faults []fault
+	}{
+		"the hole is not much longer than a message": {3, 0, []fault{ms("detour", 1705, 5441, 481, true)}},
+		"the first message after a leap strays":      {1, 66, []fault{ms("jump", 5461, 5461, 1465, false), ms("stray", 5829, 5829, 486, true)}},
+		"the sound comes late":                       {5, 410, []fault{ms("detour", 1289, 5098, 1332, false)}},
+		"the first message after a mute strays":      {5, -38, []fault{ms("mute", 1455, 4231, 0, true), ms("stray", 4106, 4106, 1255, true)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := all[c.film].trial(16, c.lag*milli)
+			r.play(t, always, r.spoil(c.faults...)...)
+		})
+	}
 }
 
 // One fault in mid-stream needs no keyframe to recover from.

@@ -44,6 +44,9 @@ func (c *clock) place(own *pacer, final bool) bool {
 }
 
 func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
+	if final && own.held[0].woke {
+		return own.wake(other, final) // Nothing has come to say otherwise.
+	}
 	defers := !own.audio && c.soundMeasures(s)
 	if defers && apart(other.strayed(), 0) > jitter && !final {
 		return false
@@ -57,9 +60,10 @@ func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
 	}
 	// A track that has paused is expected about where the other has got to.
 	paused := s.idle > 0 && s.by > 0 && (s.by <= s.idle+pause || own.at(0) <= other.last+pause)
-	if paused && s.by >= s.idle/2 && !joins && len(own.held) == 1 {
-		own.move(s.by, other)
-		return true
+	// A mute that seems shorter than it was may hide the step back that the video has yet to prove.
+	short := s.by < s.idle/2 || own.audio && other.strayed() < -jitter && s.by < own.lapse()+other.strayed()/2
+	if paused && !short && !joins && len(own.held) <= own.waking() {
+		return own.wake(other, final)
 	}
 
 	mended, lasted := own.mend(s.by)
@@ -94,9 +98,41 @@ func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
 	case s.jumps:
 		c.jump(own, other, own.resumes())
 	default:
-		own.move(s.by, other)
+		own.endHole(other, other.hole.length)
 	}
 	return true
+}
+
+// waking is how many frames are held when a track's return from a pause is judged. Sound that strays there would
+// take the time of what follows, so its next message must have begun.
+func (p *pacer) waking() int {
+	if p.audio && ticks(len(p.held))*p.pace() < audioProof {
+		return p.message() + 1
+	}
+	return 1
+}
+
+// wake ends a pause, or reports that it must wait.
+func (p *pacer) wake(other *pacer, final bool) bool {
+	if len(p.held) < p.waking() && !final {
+		p.held[0].woke = true
+		return false
+	}
+	p.endHole(other, p.lapse())
+	return true
+}
+
+// endHole believes a step forward. The first message of sound after it has strayed, if the next goes back to about the length that was expected.
+func (p *pacer) endHole(other *pacer, expected ticks) {
+	if n, by := p.message(), p.strayed(); p.audio && n < len(p.held) {
+		back := p.at(n) - p.at(n-1) - p.held[n-1].length
+		if back < -audioWobble && by+back > 0 && apart(by+back, expected) < -back/2 {
+			for i := range n {
+				p.held[i].at += back
+			}
+		}
+	}
+	p.move(p.strayed(), other)
 }
 
 // guesses reports whether a step that there is no time to prove is taken for a stray. If it is none, the next frame shows it again.
@@ -105,7 +141,8 @@ func (c *clock) guesses(own *pacer, s step) bool {
 	if !c.fileEnds {
 		return s.jumps && len(own.held) == 1
 	}
-	return s.idle == 0 && (s.jumps || s.by > jitter && own.held[0].idle < s.by/2 && c.passesOther(own, 0))
+	foretold := own.at(0) <= own.last+own.ahead // B-frames are decoded before a pause that they are shown after.
+	return s.idle == 0 && (s.jumps || s.by > jitter && !foretold && own.lapse() < s.by/2 && c.passesOther(own, 0))
 }
 
 // passesOther reports whether a time that long after a track's first held frame is beyond all that the other has sent, though that has not paused.
@@ -162,7 +199,7 @@ func (p *pacer) move(by ticks, other *pacer) {
 	}
 	idle := p.held[0].idle
 	p.hole = hole{end: p.at(0), length: by, short: idle - by}
-	if by < 0 || idle < by/2 && other.idle <= pause {
+	if by < 0 || p.lapse() < by/2 && other.idle <= pause {
 		p.moved, p.movedAt = by, p.at(0)
 	}
 }
@@ -269,6 +306,7 @@ func (c *clock) join(own, other *pacer) {
 
 // parted reports whether the tracks must be given one offset, since the jump that parted them has not been followed in kind.
 // They stay apart only if one alone has moved by over a second, and away from the other: it is then on another clock.
+// One that has taken back its own hole has returned to the other's clock, wherever their arrival puts them.
 func (c *clock) parted() bool {
 	v, a := &c.video, &c.audio
 	by := v.offset - a.offset
@@ -276,7 +314,8 @@ func (c *clock) parted() bool {
 		return false
 	}
 	lead := a.reached() - v.reached()
-	return apart(lead+by, 0) <= skew && (apart(by, 0) <= pause+jitter || c.bothMoved() || apart(lead+by, 0) < apart(lead, 0))
+	returned := c.jumpedAt == -forever
+	return apart(lead+by, 0) <= skew && (apart(by, 0) <= pause+jitter || returned || c.bothMoved() || apart(lead+by, 0) < apart(lead, 0))
 }
 
 // reunite gives the audio the video's offset, unless the video has had its part in the audio's step back during a pause.

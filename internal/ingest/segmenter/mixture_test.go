@@ -126,6 +126,8 @@ func TestMixturesOfPausesClumpsMutesAndJumpsLoseNothing(t *testing.T) {
 		"the sound leaps over announced pictures":      {film: 0, bundle: 1, lag: -195, pauses: spans{{7700, 11_351}}, jumps: spans{{14_839, 4606}}},
 		"a jump comes just before an open GOP":         {film: 3, bundle: 4, lag: 433, jumps: spans{{3000, -7015}, {9303, -3600_000}}},
 		"a leap comes before the mute of tardy sound":  {film: 2, bundle: 16, lag: 64, audioClump: 188, pauses: spans{{6357, 5689}}, mutes: spans{{11_459, 8327}}, jumps: spans{{9769, 4778}}},
+		"the clock jumps between two clumps of sound":  {film: 0, bundle: 16, lag: 126, audioClump: 1344, mutes: spans{{3597, 5710}}, jumps: spans{{10_199, -931}}},
+		"a mute hides a step back that is unproven":    {film: 1, bundle: 1, lag: -226, mutes: spans{{4182, 3256}}, jumps: spans{{7185, -1448}}},
 		"the sound returns first from a pause of both": {film: 0, bundle: 4, lag: -75, videoClump: 735, pauses: spans{{7766, 10_714}}, mutes: spans{{10_051, 5487}}, silent: true},
 	} {
 		t.Run(name, func(t *testing.T) { m.play(t, all) })
@@ -148,4 +150,13 @@ func TestAStepBackWhileBothTracksPauseLosesNoSound(t *testing.T) {
 		return
 	}
 	mixture{film: 2, bundle: 1, lag: 482, videoClump: 1107, pauses: spans{{4900, 7246}}, mutes: spans{{9565, 3292}}, jumps: spans{{11_473, -5159}}, silent: true}.play(t, films(t))
+}
+
+// The video measures the jump with its own pause in it, and the sound then overlaps. See journal/jumps-in-pauses.md.
+func TestAJumpAsAShortPauseEndsLosesNoSound(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "sound was lost") {
+		return
+	}
+	mixture{film: 1, bundle: 4, lag: 405, pauses: spans{{4057, 100}}, jumps: spans{{4179, 3600_000}}}.play(t, films(t))
 }

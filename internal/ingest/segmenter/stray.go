@@ -57,6 +57,8 @@ type arrival struct {
 	shuffle ticks
 	// guessed is as for a pacer, and jumped says that its track's offset changes here.
 	guessed, jumped bool
+	// woke says that it seemed to end a pause when it came.
+	woke bool
 }
 
 // lasts is the pace for a picture. Sound has a length of its own, which changes with its sample rate.
@@ -97,6 +99,18 @@ func (p *pacer) announced() ticks {
 	}
 	return 0
 }
+
+// message returns how many of the held frames came with the first.
+func (p *pacer) message() int {
+	n := 1
+	for n < len(p.held) && p.held[n].follows {
+		n++
+	}
+	return n
+}
+
+// lapse is for how long the track had paused before its first held frame. The time that a message takes to fill is no pause.
+func (p *pacer) lapse() ticks { return p.held[0].idle - ticks(p.message()-1)*p.pace() }
 
 // nextStep returns how far the next held frame that leaves the pace does so, after the first. It is 0 if none does.
 func (p *pacer) nextStep() ticks {
@@ -178,13 +192,8 @@ func (p *pacer) mend(strayed ticks) (mended bool, lasted ticks) {
 
 // loneSound returns how many frames the first held message of sound has, if the next message goes back from it or there is none to wait for.
 func (p *pacer) loneSound(final bool) int {
-	n := 1 + slices.IndexFunc(p.held[1:], func(a arrival) bool { return !a.follows })
-	switch {
-	case !p.audio:
-		return 0
-	case n == 0 && final:
-		return len(p.held)
-	case n > 0 && p.at(n) < p.at(n-1)-jitter:
+	n := p.message()
+	if last := n == len(p.held); p.audio && (last && final || !last && p.at(n) < p.at(n-1)-jitter) {
 		return n
 	}
 	return 0
