@@ -70,6 +70,19 @@ func displayTimes(t require.TestingT, data []byte) (times []mpegts.Time) {
 
 func always(int) bool { return true }
 
+// appendTo adds the encoder's frames to a stream, each with a display time that is up to jitter late.
+func (e encoder) appendTo(inputs []input, jitter int64, video bool) []input {
+	for i, in := range e.inputs() {
+		if in.PTS = in.PTS.Add(int64(i*i%7) * jitter / 6); video || in.codec == mpegts.AAC {
+			if in.codec != mpegts.AAC {
+				in.Data = fmt.Appendf(in.Data, "%08d", len(inputs)) // So that only a picture that is held looks like the one before.
+			}
+			inputs = append(inputs, in)
+		}
+	}
+	return inputs
+}
+
 // The viewer and joined hold the properties: each source is one that a worker accepts, and no prefix is contradicted.
 func TestChunksAreNeverTakenBackWhateverTheStreamDoes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -78,19 +91,19 @@ func TestChunksAreNeverTakenBackWhateverTheStreamDoes(t *testing.T) {
 			e := drawEncoder(t)
 			e.origin, e.frames = at, rapid.IntRange(1, int(6*second/e.step)).Draw(t, "length")
 			jitter, video := rapid.SampledFrom([]int64{0, 0, 90, 2 * e.step}).Draw(t, "jitter"), rapid.IntRange(0, 4).Draw(t, "video") > 0
-			for i, in := range e.inputs() {
-				if in.PTS = in.PTS.Add(int64(i*i%7) * jitter / 6); video || in.codec == mpegts.AAC {
-					if in.codec != mpegts.AAC {
-						in.Data = fmt.Appendf(in.Data, "%08d", len(inputs)) // So that only a picture that is held looks like the one before.
-					}
-					inputs = append(inputs, in)
-				}
-			}
+			inputs = e.appendTo(inputs, jitter, video)
 			at += int64(e.frames)*e.step + rapid.SampledFrom([]int64{0, 0, -second / 10, second / 2, 9 * second, -5 * second}).Draw(t, "pause")
 		}
 		every := rapid.IntRange(1, 9).Draw(t, "pace")
 		assert.Len(t, cutLive(t, inputs, func(i int) bool { return i%every == 0 }).pictures, len(cut(t, inputs).pictures))
 	})
+}
+
+func TestVideoThatJoinsLateAndStepsBackAtOnceLosesNoPictureToChunks(t *testing.T) {
+	inputs := encoder{step: 1500, audioLag: 5954, bFrames: 4, audio: true, gop: 1, frames: 330}.appendTo(nil, 0, false)
+	inputs = encoder{origin: 6 * second, step: 750, audioLag: -74, bFrames: 4, audio: true, gop: 857, frames: 3}.appendTo(inputs, 0, true)
+	inputs = encoder{origin: 6*second + 3*750 - second/10, step: 1500, bFrames: 5, gop: 445, frames: 73}.appendTo(inputs, 90, true)
+	assert.Len(t, cutLive(t, inputs, func(i int) bool { return i%5 == 0 }).pictures, 3+73)
 }
 
 func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {

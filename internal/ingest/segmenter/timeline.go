@@ -62,9 +62,12 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	case jumped, s.outgrown(&in, &f):
 		v.order(&f)
 		err = s.endVideo(&f)
-	case s.open == nil && v.leadsFirstKey(&f):
+	case s.open == nil && v.leadsFirstKey(&f) && v.inFirstGOP(&f):
 		return nil // It needs a GOP that never came.
 	default:
+		if v.leadsFirstKey(&f) && !v.inFirstGOP(&f) {
+			f.pts = v.frames[0].pts
+		}
 		if v.unshown() > 0 {
 			f.pts = max(f.pts, s.start-slack)
 		}

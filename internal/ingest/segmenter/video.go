@@ -113,6 +113,11 @@ func (v *videoTrack) leadsFirstKey(f *videoFrame) bool {
 	return f.pts < key.pts && v.shown < key.pts && (!key.late || !key.idr)
 }
 
+// inFirstGOP reports whether a frame follows no keyframe but the first in hand, and is none itself.
+func (v *videoTrack) inFirstGOP(f *videoFrame) bool {
+	return !f.key && !slices.ContainsFunc(v.frames[1:], func(f videoFrame) bool { return f.key })
+}
+
 // leadsTo reports whether the frames in hand are the GOP before an open GOP's keyframe, by the room that the order counts leave between them.
 func (v *videoTrack) leadsTo(key *picture, f *videoFrame) bool {
 	return !key.IDR && !key.AfterLoss && f.awaits > 0 && ticks(f.awaits)*v.step() <= f.pts-f.dts
