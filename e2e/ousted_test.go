@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// These bugs are in journal/ended-uploader-goes-on.md.
+// These bugs are in journal/ended-uploader-goes-on.md and journal/lone-uploader-is-its-own-rival.md.
 
 // endedUploader has staff end a channel after its first file, and returns a way to upload more of the clip.
 func endedUploader(t *testing.T, first string) (send func(name string, segment uint64) int) {
@@ -53,4 +53,25 @@ func TestAnEndKeepsAnUploaderOffThroughItsSuccessorsShortPause(t *testing.T) {
 		time.Sleep(time.Until(began.Add(time.Duration(2*i) * time.Second)))
 		require.Equal(t, http.StatusConflict, send(fmt.Sprint(22+i, ".ts"), 122+i), symptom)
 	}
+}
+
+func TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast(t *testing.T) {
+	t.Parallel()
+	const symptom = "the only uploader is refused"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1})
+	key := n.createChannel("news").StreamKey
+	send := func(number, segment uint64) int {
+		return post(fmt.Sprintf("%s/live/%s/%d.ts", n.Gateways[0].URL(), key, number), "", clip.Segment(segment), time.Minute)
+	}
+	for number := range uint64(3) {
+		require.Equal(t, http.StatusOK, send(number, 120+number))
+	}
+	for number := range uint64(2) {
+		require.Equal(t, http.StatusOK, send(number, number))
+	}
+	time.Sleep(4 * time.Second) // Its file 2 never comes.
+	require.Equal(t, http.StatusOK, send(3, 3), symptom)
 }

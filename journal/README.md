@@ -235,6 +235,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [capped-publisher-falls-behind](capped-publisher-falls-behind.md) | A cap on the bitrate put a publisher seconds behind |
 | [channels-are-kept-for-ever](channels-are-kept-for-ever.md) | Deleted channels counted for ever, and idle ones lay outside `memory_mb` |
 | [chunk-time-blames-workers](chunk-time-blames-workers.md) | A sender's word on its chunks could have workers blamed |
+| [chunks-lose-pictures](chunks-lose-pictures.md) | Video that joins late and steps back at once lost pictures to chunks |
 | [console-false-sentences](console-false-sentences.md) | The console's false sentences |
 | [console-prices-by-a-guess](console-prices-by-a-guess.md) | The console named the wrong account as running dry |
 | [copy-of-listed-output-is-paid](copy-of-listed-output-is-paid.md) | A worker was paid for copies of outputs that were already listed |
@@ -305,6 +306,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [live-gateway-taken-for-gone](live-gateway-taken-for-gone.md) | A gateway with two links to a leader was taken for gone |
 | [lone-gateway-lists-one-copy](lone-gateway-lists-one-copy.md) | A gateway whose peers were absent listed with one copy |
 | [lone-uploader-fenced](lone-uploader-fenced.md) | A lone uploader got 409 after a pause of the ledger |
+| [lone-uploader-is-its-own-rival](lone-uploader-is-its-own-rival.md) | An uploader was taken for a rival of its own |
 | [long-heads-on-node-ports](long-heads-on-node-ports.md) | A head could have thousands of lines on the ledger's port, the link's and the console's |
 | [lost-disk-while-adding-third-node](lost-disk-while-adding-third-node.md) | One crash and one lost disk lost fundings while a third node was added |
 | [low-cap-closes-admission](low-cap-closes-admission.md) | An account with a low rate cap had other accounts refused |
@@ -396,6 +398,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [slow-evidence-blocks-filings](slow-evidence-blocks-filings.md) | Evidence that was slow to upload blocked every later dispute |
 | [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
 | [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
+| [sound-takes-back-its-hole](sound-takes-back-its-hole.md) | Sound that took back its own hole was lost past the next keyframe |
 | [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |
 | [srt-lost-handshake-reply](srt-lost-handshake-reply.md) | One lost packet failed an SRT handshake |
 | [srt-packet-kills-gateway](srt-packet-kills-gateway.md) | Three SRT packets killed a gateway |
