@@ -19,4 +19,4 @@ Reading gave two other candidates. One is below. And tickets were once replaced 
 A later full run failed the test's lower bound on the gap's time, by 0.9 ms. The ledger knows a gateway's clock only between two bounds, and takes the one that makes a segment older: 3 ms of rounding, and the delay of an echo.
 It must, or a gap could be late, which P2 forbids. So no correct build keeps a bound that allows no error. The test had passed because showing a gap took longer than that, until [gaps were made on time](late-gaps.md).
 
-The bound now allows 20 ms. The one fault that it has caught made gaps 100 ms early.
+The bound now allows 20 ms. The one fault that it has caught made gaps 100 ms early. On a simulated clock, `TestAReadAtTheDeadlineShowsTheGap` now also requires that there is no gap 10 ms before.

@@ -113,7 +113,10 @@ func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.
 	}
 	check := func(backup, redone string, listed int, files ...string) {
 		t.Helper()
-		last := change(len(backup), backup[len(backup)-1])
+		last := new(pb.Change)
+		if backup != "" {
+			last = change(len(backup), backup[len(backup)-1])
+		}
 		plan, err := changelog.Read(ours, &pb.RedoResponse{
 			Lives: []*pb.Life{{BeganUnixMs: 5, Changes: last.Serial}}, LastChanges: map[int64]*pb.LastChange{5: {Serial: last.Serial, Time: last.Time}},
 		}, files...)
@@ -131,6 +134,7 @@ func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.
 	check("ax", "c", 1, behind) // The other logs were lost too, and b is listed all the same.
 	for range 2 {
 		for _, files := range [][]string{{ahead}, {behind, ahead}, {moved, behind}} {
+			check("", "abc", 4, files...)
 			check("a", "bc", 4, files...)
 			check("ab", "c", 4, files...)
 			check("abc", "", 4, files...)

@@ -270,29 +270,32 @@ func TestADisputeThatEveryNodeRefusesAccusesNobodyForLong(t *testing.T) {
 }
 
 func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
-		gateway, kill := follow(t, hosts, withOutbox(t, disk))
-		receipt, evidence := signed("wrong")
-		right, others := signed("right")
-		gateway.Accuse(receipt, nil, evidence)
-		gateway.Accuse(right, nil, others)
-		gateway.Rule(right, Cleared)
-		time.Sleep(time.Second)
-		kill()
-		time.Sleep(2 * keptFor) // Or its clock is wrong.
-		restarted, _ := follow(t, hosts, withOutbox(t, disk))
-		require.True(t, restarted.View().Failed("news", receipt.Output), "it knows before it serves")
-		for _, h := range hosts {
-			h.start(t)
-		}
-		referee, _ := follow(t, hosts)
-		time.Sleep(time.Minute)
-		require.Equal(t, map[proof.Key]bool{receipt.Worker: true}, restarted.View().Accused)
-		requireHeard(t, referee, receipt, "wrong")
-		files, _ := os.ReadDir(disk.dir)
-		require.Empty(t, files)
-	})
+	for _, away := range []time.Duration{0, 2 * keptFor} { // Or its clock is wrong.
+		synctest.Test(t, func(t *testing.T) {
+			hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
+			gateway, kill := follow(t, hosts, withOutbox(t, disk))
+			receipt, evidence := signed("wrong")
+			right, others := signed("right")
+			gateway.Accuse(receipt, nil, evidence)
+			gateway.Accuse(right, nil, others)
+			gateway.Rule(right, Cleared)
+			time.Sleep(time.Second)
+			kill()
+			time.Sleep(away)
+			synctest.Wait()
+			restarted, _ := follow(t, hosts, withOutbox(t, disk))
+			require.True(t, restarted.View().Failed("news", receipt.Output), "it knows before it serves")
+			for _, h := range hosts {
+				h.start(t)
+			}
+			referee, _ := follow(t, hosts)
+			time.Sleep(time.Minute)
+			require.Equal(t, map[proof.Key]bool{receipt.Worker: true}, restarted.View().Accused)
+			requireHeard(t, referee, receipt, "wrong")
+			files, _ := os.ReadDir(disk.dir)
+			require.Empty(t, files)
+		})
+	}
 }
 
 func TestUnfiledEvidenceIsOnTheDiskOrCountedAndBounded(t *testing.T) {

@@ -202,8 +202,12 @@ func TestAReadAtTheDeadlineShowsTheGap(t *testing.T) {
 			} else {
 				a.lease(source("c", 1, p), ended)
 			}
-			time.Sleep(time.Until(ended.Add(playlist.Deadline)))
+			time.Sleep(time.Until(ended.Add(playlist.Deadline - 10*time.Millisecond)))
 			view, err := b.Read(b.ctx(), "c", nil)
+			require.NoError(t, err)
+			require.Equal(t, p, view.Next(), "the gap is early")
+			time.Sleep(time.Until(ended.Add(playlist.Deadline)))
+			view, err = b.Read(b.ctx(), "c", nil)
 			require.NoError(t, err)
 			require.Equal(t, p+1, view.Next())
 		}
