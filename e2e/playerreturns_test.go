@@ -193,17 +193,13 @@ func awaitDrained(t *testing.T, c channel) {
 	})
 }
 
-func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, smallLiveSpec)
-	encoder := encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
+// slowLink returns an address of the first gateway, at which a segment takes this many tenths of a second.
+func (n *network) slowLink(tenths *atomic.Int64) string {
+	t := n.t
 	origin, err := url.Parse(n.Gateways[0].URL())
 	require.NoError(t, err)
 	proxy := httputil.NewSingleHostReverseProxy(origin)
 	proxy.FlushInterval = -1
-	// A segment takes this many tenths of a second.
-	var tenths atomic.Int64
-	tenths.Store(4)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if strings.HasSuffix(r.Request.URL.Path, ".ts") {
 			r.Body = &trickle{r.Body, r.ContentLength/tenths.Load() + 1}
@@ -212,7 +208,25 @@ func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
 	}
 	link := httptest.NewServer(proxy)
 	t.Cleanup(link.Close)
-	p := openPlayer(t, link.URL+"/watch/newsroom")
+	return link.URL
+}
+
+func TestPlayerBlamesAConnectionThatIsTooSlowForAnyPicture(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
+	var tenths atomic.Int64
+	tenths.Store(1200)
+	openPlayer(t, n.slowLink(&tenths)+"/watch/newsroom").shows("#notice", "too slowly")
+}
+
+func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	encoder := encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
+	var tenths atomic.Int64
+	tenths.Store(4)
+	p := openPlayer(t, n.slowLink(&tenths)+"/watch/newsroom")
 	p.shows("#state", "Playing")
 	notices := p.recordNotices()
 

@@ -335,6 +335,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
 | [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
 | [player-replays-after-outage](player-replays-after-outage.md) | The player played old video again after an outage of the ledger |
+| [player-silent-on-a-slow-link](player-silent-on-a-slow-link.md) | The player did not say that the connection was too slow |
 | [player-sound-only-misses-a-broadcast](player-sound-only-misses-a-broadcast.md) | On "Sound only", the player missed a broadcast without sound |
 | [player-stops-at-a-4xx](player-stops-at-a-4xx.md) | The player stopped at a proxy's refusal, though other gateways had the video |
 | [positions-of-a-cut-off-gateway](positions-of-a-cut-off-gateway.md) | A cut-off gateway's last segments got no gap |

@@ -404,6 +404,12 @@ export class Session {
     if (paused) return this.#onScreen ? states.paused : states.ready;
     // The browser did not allow it to start by itself.
     if (video.paused && video.readyState === video.HAVE_ENOUGH_DATA && stillMs > explainAfterMs) return states.ready;
+    // The viewer's connection is to blame only while a segment is on its way, and has taken longer than it lasts.
+    const { frag, state } = this.#hls.inFlightFragments.main;
+    const began = frag && state === "FRAG_LOADING" ? frag.stats.loading.start : undefined;
+    const slow = frag && began && performance.now() - began > 1000 * frag.duration;
+    // A picture may never have come, or a jump to live may just have moved the time.
+    if (slow && (starved || !this.#onScreen)) return this.#trouble ?? states.slow;
     if (!this.#onScreen) {
       const short = playlist?.live && playlist.fragments.length < 2;
       return this.#trouble ?? (short ? states.starting : states.loading);
@@ -415,12 +421,7 @@ export class Session {
     }
     // With video in hand, it is the browser that is behind.
     if (!starved && (this.#hls.mainForwardBufferInfo?.len ?? 0) > 1 && !this.#trouble) return states.buffering;
-    // The viewer's connection is to blame only while a segment is on its way, and has taken longer than it lasts.
-    const { frag, state } = this.#hls.inFlightFragments.main;
-    if (frag && state === "FRAG_LOADING") {
-      const slow = performance.now() - frag.stats.loading.start > 1000 * frag.duration;
-      return this.#trouble ?? (slow ? states.slow : states.buffering);
-    }
+    if (began !== undefined) return this.#trouble ?? (slow ? states.slow : states.buffering);
     // A browser does not end a video whose last segment is a gap.
     return this.#trouble ?? (playlist?.live === false ? states.ended : states.late);
   }
