@@ -10,12 +10,8 @@
 A mistake here would convict honest workers, so holes were put where the picture is zero anyway, and only dye can show them: in 15 formats, in each frame of a source, and in each frame of an open group of HEVC.
 All were found, on ffmpeg 5.1.9 and 9.0.2.
 
-**What is left.** Two kinds of sound source still convict nobody. Once a referee has met one, every job of that channel is checked for a minute.
+Two kinds of sound source were left: [an open group of H.264 with zeros](open-group-convicts-nobody.md), and [a change of colour](colour-change-convicts-nobody.md).
 
-- H.264 with zeros that begins at an open group's keyframe. Dyeing repeats the source, and the decoder drops the repeats, since their order counts go back. The search waited 30 s for them and failed, which kept the dispute open.
-  It now says at once that the source is in doubt. Rewriting each repeat's order counts might serve, and was not tried.
-- On ffmpeg 9, but not 5.1, a source whose colour matrix or range changes inside a segment. Gateways and `tombola publish` cut there, so only another publisher can sign one.
-
-**Tests.** `TestASoundSourceWithPixelsOfZeroIsNotInDoubt` and `TestAHoleInAnyFrameOfZerosIsInDoubt`, in `internal/worker/engine`. `TestASoundOpenGroupOfH264WithPixelsOfZeroIsNotInDoubt` is marked as expected to fail.
+**Tests.** `TestASoundSourceWithPixelsOfZeroIsNotInDoubt` and `TestAHoleInAnyFrameOfZerosIsInDoubt`, in `internal/worker/engine`.
 
 **Cost.** A dispute over a colour source with zeros takes one more decode, of about twice the source and 100 frames.

@@ -36,7 +36,7 @@ CABAC, CAVLC, MBAFF and RGB H.264, and colour and grey HEVC. Each ran whole and 
 
 A search of 720p30 took 0.6 to 0.9 s on a busy machine. It starts with the referee's runs when the claims differ.
 
-What still convicts nobody: a source with real damage; one that decodes to more than half of the referee's memory, or 16 GiB; and [two kinds of sound source](sound-sources-convict-nobody.md).
+What still convicts nobody: a source with real damage, and one that decodes to more than half of the referee's memory, or 16 GiB. [Some sound sources](sound-sources-convict-nobody.md) did too.
 
 ## Pictures that are never shown
 

@@ -26,8 +26,8 @@ type Orientation struct {
 // Coding is what a transcoder must know of a track, beside its picture.
 type Coding struct {
 	Color Color
-	// FullRange says that black is 0, and not 16 in 8 bits.
-	FullRange bool
+	// FullRange says that black is 0, and not 16 in 8 bits. RangeStated says that the track tells which.
+	FullRange, RangeStated bool
 	// Interlaced says that a frame may be two fields.
 	Interlaced bool
 	// Chroma is 0 for grey, and 1 to 3 for 4:2:0, 4:2:2 and 4:4:4. Depth is the bits of a luma sample.

@@ -15,9 +15,6 @@ type Repeater struct {
 	frames, added int
 }
 
-// repeatPPS is the id of a repeat's own picture parameter set, which spares it the track's arithmetic coding.
-const repeatPPS = 1
-
 // Pass takes the track's next frame, and returns it as it must now be.
 func (r *Repeater) Pass(frame []byte, key bool) []byte {
 	if key {
@@ -49,20 +46,12 @@ func (r *Repeater) Repeat() ([]byte, error) {
 			return nil, errors.New("a picture cannot be repeated in a track that has fields or may have B-frames")
 		}
 	}
-	set := writer{payload: []byte{0x68}}
-	set.golombs(repeatPPS, r.sequence.id)
-	set.bits(2, 0)       // Variable-length codes.
-	set.golombs(0, 0, 0) // One slice group, and one reference in each list.
-	set.bits(3, 0)       // No weights.
-	set.golombs(0, 0, 0) // The quantizers.
-	set.bits(3, 0b100)   // Slices say whether they are deblocked.
-
-	const allPredicted, noDeblocking = 5, 1
+	const allPredicted = 5
 	picture := writer{payload: []byte{0x41}}
-	picture.golombs(0, allPredicted, repeatPPS)
+	picture.golombs(0, allPredicted, plainPPS)
 	picture.bits(r.sequence.frameNumberBits, r.frames)
 	picture.bits(3, 0) // The references are the usual ones, and are marked as usual.
 	picture.golombs(0, noDeblocking, r.sequence.macroblocks)
 	r.frames, r.added = r.frames+1, r.added+1
-	return picture.appendTo(set.appendTo([]byte{0, 0, 0, 1, 9, 0xf0})), nil
+	return picture.appendTo(appendPlainPPS([]byte{0, 0, 0, 1, 9, 0xf0}, &r.sequence)), nil
 }

@@ -18,6 +18,8 @@ type sps struct {
 	separatePlanes             bool
 	// inOrder says that frames are shown as they are decoded, each by its frame number.
 	inOrder bool
+	// orderOffsets says that each slice corrects the order which its frame number gives. pairs says that macroblocks come in twos, as frames or fields.
+	orderOffsets, pairs bool
 	// macroblocks counts HEVC's coding tree units too.
 	macroblocks int
 	// nearestReferences has, for each of HEVC's reference sets, how far back its latest picture is, or 0.
@@ -71,7 +73,7 @@ func (s *sps) readH264(unit nal) error {
 	case 0:
 		s.orderBits = 4 + r.upTo(12)
 	case 1:
-		r.skip(1)
+		s.orderOffsets = !r.flag()
 		r.skipGolombs(2)
 		r.skipGolombs(r.upTo(255))
 	default:
@@ -81,8 +83,7 @@ func (s *sps) readH264(unit nal) error {
 	r.skip(1)
 	columns, rows, fields := 1+r.upTo(maxSize), 1+r.upTo(maxSize), 1
 	if s.Coding.Interlaced = !r.flag(); s.Coding.Interlaced {
-		fields = 2
-		r.skip(1)
+		fields, s.pairs = 2, r.flag()
 	}
 	r.skip(1)
 	s.Picture.Width, s.Picture.Height, s.macroblocks = 16*columns, 16*rows*fields, columns*rows*fields
@@ -159,7 +160,7 @@ func (s *sps) readDisplay(r *reader) {
 	if r.flag() {
 		r.skip(1) // Overscan.
 	}
-	if r.flag() {
+	if s.Coding.RangeStated = r.flag(); s.Coding.RangeStated {
 		r.skip(3)
 		if s.Coding.FullRange = r.flag(); r.flag() {
 			if color := (Color{uint8(r.bits(8)), uint8(r.bits(8)), uint8(r.bits(8))}); !r.cut {

@@ -24,22 +24,29 @@ type Watch struct {
 	err           error
 }
 
-// A layout is what decides where a decoded picture's samples lie, and how many such pictures are kept.
+// A layout is what decides where a decoded picture's samples lie, how a scaler reads them, and how many such pictures are kept.
 type layout struct {
-	width, height        int
-	chroma, depth        uint8
-	interlaced, rgb      bool
-	buffers, bufferBytes int
+	width, height                      int
+	chroma, depth, matrix              uint8
+	interlaced, fullRange, rangeStated bool
+	buffers, bufferBytes               int
 }
 
 func layoutOf(p Picture, c Coding) layout {
-	return layout{p.Width, p.Height, c.Chroma, c.Depth, c.Interlaced, c.Color.Matrix == 0, c.Buffers, c.BufferBytes}
+	return layout{p.Width, p.Height, c.Chroma, c.Depth, c.Color.Matrix, c.Interlaced, c.FullRange, c.RangeStated, c.Buffers, c.BufferBytes}
 }
 
 func (l layout) String() string {
 	s := fmt.Sprintf("%dx%d %s in %d bits", l.width, l.height, [...]string{"grey", "4:2:0", "4:2:2", "4:4:4"}[l.chroma], l.depth)
-	if l.rgb {
+	if l.matrix == 0 {
 		s += " RGB"
+	} else if l.matrix != Unspecified {
+		s += fmt.Sprint(" of colour matrix ", l.matrix)
+	}
+	if l.fullRange {
+		s += " in full range"
+	} else if l.rangeStated {
+		s += " in limited range"
 	}
 	if l.interlaced {
 		s += " interlaced"

@@ -159,24 +159,12 @@ func (s *search) run(ctx context.Context) error {
 	case !zeros:
 		return nil
 	}
-	if s.beginsInOpenGroup() {
-		return damage("part of a picture may never be decoded")
-	}
 	// A sound picture may have zeros too. In grey or RGB, that is black.
 	dyed, err := s.inDyedBuffers(ctx)
 	if err == nil && !slices.Equal(fresh, dyed) {
 		return damage("part of a picture is never decoded")
 	}
 	return err
-}
-
-// beginsInOpenGroup reports whether the source is H.264 that does not begin afresh. A decoder drops its pictures when they come a second time, so no buffer can be dyed.
-func (s *search) beginsInOpenGroup() bool {
-	if s.track.Codec != mpegts.H264 {
-		return false
-	}
-	first, err := new(h26x.Sequence).Complete(h26x.H264, s.frames[0].Data)
-	return err != nil || !first.IDR
 }
 
 // inFreshBuffers returns each picture's hash, and whether any has a pixel that is zero in every plane.
@@ -217,7 +205,7 @@ func (s search) inReusedBuffers(ctx context.Context) ([]string, error) {
 	})
 }
 
-// inDyedBuffers first has the source decoded into more buffers than it needs, and those dyed and handed back.
+// inDyedBuffers first has more buffers filled than the source needs, and those dyed and handed back.
 func (s *search) inDyedBuffers(ctx context.Context) ([]string, error) {
 	frames, dotBytes := slices.Clone(s.frames), int(s.recipe.coding.Depth+7)/8
 	if !s.onePlane() {
@@ -231,7 +219,17 @@ func (s *search) inDyedBuffers(ctx context.Context) ([]string, error) {
 	// One spacer pushes the last picture out of the decoder. Another takes the buffers that were still references, and so were not dyed.
 	start := frames[:min(len(frames), spacers)]
 	spacer := slices.Repeat(start, (spacers+len(start)-1)/len(start))
-	dyed := len(frames) + 3*len(spacer)
+	fillers, dyed := slices.Concat(frames, slices.Repeat(spacer, 5)), len(frames)+3*len(spacer)
+	if s.track.Codec == mpegts.H264 {
+		// It has no such mark, and a decoder drops the pictures whose order counts go back.
+		grey, err := h26x.GreyBefore(frames[0].Data, len(fillers))
+		if err != nil {
+			return nil, damage("%v", err)
+		}
+		for i := range fillers {
+			fillers[i].Data = grey[i]
+		}
+	}
 	hashed := []string{fmt.Sprint("trim=start_frame=", dyed), holdFilter}
 	order := make([]string, dyed)
 	for i := range order {
@@ -240,9 +238,9 @@ func (s *search) inDyedBuffers(ctx context.Context) ([]string, error) {
 	// Unlike holdFilter, shuffleframes lets go as soon as it is full. Those after it must pass on a burst, which scale and setpts do not.
 	dye := []string{fmt.Sprint("trim=end_frame=", dyed), numberFilter, "shuffleframes=" + strings.Join(order, "|"), dyeFilter, "crop=1:1:exact=1"}
 	hashes, err := s.decode(ctx, hashed, dye, func(input *os.File, dots io.Reader) error {
-		s.write(input, slices.Concat(frames, slices.Repeat(spacer, 4)))
+		s.write(input, fillers[:dyed+len(spacer)])
 		_, err := io.CopyN(io.Discard, dots, int64(dyed*dotBytes))
-		s.write(input, slices.Concat(spacer, frames))
+		s.write(input, slices.Concat(fillers[dyed+len(spacer):], frames))
 		return err
 	})
 	hashes = hashes[:min(len(hashes), len(s.frames))]

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -45,6 +44,7 @@ func requireOnlyHolesInDoubt(t *testing.T, filters string) {
 		"H.264 in 10-bit 4:2:2": "-pix_fmt yuv422p10le -c:v libx264" + x264,
 		"H.264, interlaced":     "-flags +ildct+ilme -c:v libx264" + x264,
 		"H.264 in open groups":  "-c:v libx264" + x264 + ":open-gop=1:b-adapt=0:scenecut=0",
+		"H.264, in order":       "-bf 0 -c:v libx264" + x264,
 		"H.264 in 4:4:4":        "-pix_fmt yuv444p -c:v libx264" + x264,
 		"HEVC in 10 bits":       "-pix_fmt yuv420p10le" + x265,
 		"HEVC in 12-bit 4:2:2":  "-pix_fmt yuv422p12le" + x265,
@@ -62,15 +62,14 @@ func requireOnlyHolesInDoubt(t *testing.T, filters string) {
 			}
 			track := scan(t, command(t, nil, fmt.Sprintf(picture, strings.Replace(filters, "%s", format, 1))+options+" -f mpegts -")).Video
 			require.NoError(t, doubtOf(t, track.Codec, track.Frames()))
-			if filters == "" || !strings.Contains(options, "open-gop") { // The next test has that.
-				require.NoError(t, doubtOf(t, track.Codec, fromSecondKeyframe(track.Frames())), "from its second keyframe")
-			}
+			require.NoError(t, doubtOf(t, track.Codec, fromSecondKeyframe(track.Frames())), "from its second keyframe")
 
-			// The buffer would have held the same black, so only dye shows this hole. The copy keeps H.264's count of macroblocks right.
+			// The buffer would have held the same black, so only dye shows this hole.
 			video := track.Frames()
-			data := video[15].Data[:bytes.LastIndex(video[15].Data, []byte{0, 0, 1})]
-			if video[15].Data = data; track.Codec == mpegts.H264 {
-				video[15].Data = slices.Concat(data, data[bytes.LastIndex(data, []byte{0, 0, 1}):])
+			if track.Codec == mpegts.H264 {
+				video[15].Data = withHole(video[15].Data)
+			} else {
+				video[15].Data = video[15].Data[:bytes.LastIndex(video[15].Data, []byte{0, 0, 1})]
 			}
 			require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged)
 		})
@@ -80,9 +79,6 @@ func requireOnlyHolesInDoubt(t *testing.T, filters string) {
 // A referee convicts nobody on a source that is in doubt. See journal/sound-sources-convict-nobody.md.
 func TestASoundOpenGroupOfH264WithPixelsOfZeroIsNotInDoubt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "part of a picture may never be decoded") {
-		return
-	}
 	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x188:r=30,lutyuv=y=0:u=0:v=0 -frames 20 -threads 1 -pix_fmt yuv420p "+
 		"-c:v libx264 -x264-params keyint=10:open-gop=1:b-adapt=0:scenecut=0 -f mpegts -")).Video
 	require.NoError(t, doubtOf(t, track.Codec, fromSecondKeyframe(track.Frames())))
@@ -124,14 +120,28 @@ func (w *fieldWriter) unit(header byte, body func()) {
 }
 
 // inFields returns frames of two macroblocks a field, each a slice of its own. That frame's bottom field lacks its second.
-func inFields(frames, lacking int) (video []mpegts.Frame) {
+func inFields(frames, lacking int) []mpegts.Frame {
+	return inFieldsOf(frames, lacking, false, func(frame int) []byte {
+		return slices.Concat(bytes.Repeat([]byte{byte(20 + 3*frame)}, 256), bytes.Repeat([]byte{128}, 128))
+	})
+}
+
+// With offsets, each slice corrects its order count, which is the one way of counting that x264 never uses.
+func inFieldsOf(frames, lacking int, offsets bool, macroblock func(frame int) []byte) (video []mpegts.Frame) {
 	const intra, uncompressed = 7, 25
 	for frame := range frames {
 		var w fieldWriter
 		if frame == 0 {
 			w.unit(0x67, func() {
 				w.bits(24, 77<<16|10)
-				w.golombs(0, 4, 2, 1)
+				if w.golombs(0, 4); offsets {
+					w.golombs(1)
+					w.bits(1, 0)
+					w.golombs(0, 1, 1, 3) // A bottom field counts 1 more, and a frame 2.
+				} else {
+					w.golombs(2)
+				}
+				w.golombs(1)
 				w.bits(1, 0)
 				w.golombs(1, 0)
 				w.bits(5, 0b00100)
@@ -155,11 +165,16 @@ func inFields(frames, lacking int) (video []mpegts.Frame) {
 				w.bits(8, frame)
 				if w.bits(2, 2+bottom); header == 0x65 {
 					w.golombs(0)
+				}
+				if offsets {
+					w.golombs(0)
+				}
+				if header == 0x65 {
 					w.bits(1, 0)
 				}
 				w.bits(1, 0)
 				w.golombs(0, uncompressed)
-				w.data, w.used = slices.Concat(w.data, bytes.Repeat([]byte{byte(20 + 3*frame)}, 256), bytes.Repeat([]byte{128}, 128)), 0
+				w.data, w.used = append(w.data, macroblock(frame)...), 0
 			})
 		}
 		at := mpegts.Time(0).Add(int64(3000 * frame))
@@ -176,6 +191,15 @@ func TestAFieldThatLacksASliceIsInDoubt(t *testing.T) {
 		e := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 40)
 		require.False(t, validate.Concealed(run(t, installed(t), e, small)), "the decoder says nothing of it")
 		require.ErrorIs(t, doubtOf(t, mpegts.H264, video), ErrDamaged)
+	}
+}
+
+func TestFieldsOfZerosAreInDoubtOnlyWithAHole(t *testing.T) {
+	t.Parallel()
+	zeros := func(int) []byte { return append(bytes.Repeat([]byte{0, 0, 3}, 191), 0, 0) } // Each 3 keeps them from being a start code.
+	for _, offsets := range []bool{false, true} {
+		require.NoError(t, doubtOf(t, mpegts.H264, inFieldsOf(10, -1, offsets, zeros)))
+		require.ErrorIs(t, doubtOf(t, mpegts.H264, inFieldsOf(10, 1, offsets, zeros)), ErrDamaged)
 	}
 }
 
@@ -226,5 +250,29 @@ func TestAHoleInAnyFrameOfZerosIsInDoubt(t *testing.T) {
 		video := track.Frames()
 		video[holed].Data = video[holed].Data[:bytes.LastIndex(video[holed].Data, []byte{0, 0, 1})]
 		require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged, "in frame %d", holed)
+	}
+}
+
+// withHole gives an H.264 frame its last slice but one twice, in place of its last. That keeps the decoder's count of macroblocks right.
+func withHole(frame []byte) []byte {
+	frame = frame[:bytes.LastIndex(frame, []byte{0, 0, 1})]
+	return slices.Concat(frame, frame[bytes.LastIndex(frame, []byte{0, 0, 1}):])
+}
+
+// The keyframes' numbers and order counts go all the way round. Each group has a hole in another frame.
+func TestAnyOpenGroupOfH264IsInDoubtOnlyWithAHole(t *testing.T) {
+	t.Parallel()
+	const group = 7
+	for _, params := range []string{"bframes=3", "bframes=2:b-pyramid=none:interlaced=1"} {
+		track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x192:r=30,lutyuv=y=0:u=0:v=0 -frames 70 -threads 1 -pix_fmt yuv420p "+
+			"-c:v libx264 -x264-params slices=3:keyint=7:open-gop=1:b-adapt=0:scenecut=0:"+params+" -f mpegts -")).Video
+		rest := track.Frames()
+		for holed := range group + 1 {
+			rest = fromSecondKeyframe(rest)
+			video := slices.Clone(rest[:group+1])
+			require.NoError(t, doubtOf(t, track.Codec, video), "%s, group %d", params, holed)
+			video[holed].Data = withHole(video[holed].Data)
+			require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged, "%s, group %d", params, holed)
+		}
 	}
 }
