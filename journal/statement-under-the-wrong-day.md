@@ -21,6 +21,9 @@ A gateway now says nothing of the date until it has heard two nodes, if there ar
 
 `TestALeadersWrongClockFilesNoMoneyUnderTheWrongDay`, in `internal/ledger`, and `TestAGatewayThatHasHeardOneNodeOfThreeHasNoSayInTheDate` in its `playlink`.
 
+The first form of that test was wrong, and failed in CI. It could not set a node's clock, so it gave each node a gateway with a later date, and called that the true one. But gateways follow a leader's hint, heard a second node, and were rightly outvoted.
+It passed only if a funding came in the first 50 ms, and failed 5 times of 5 with a second's wait. Now the leader's own clock is wrong, ahead and behind, and the date must stay right for a second.
+
 ## Cost
 
 A sort of about ten numbers for each command. Nodes hear each other's clocks only through gateways, so with no gateway up, a funding still has the leader's date.

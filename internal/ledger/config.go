@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -37,6 +38,8 @@ type Config struct {
 	Ready func() `yaml:"-"`
 	// Health, if set, is given a cheap check of whether that still holds.
 	Health func(check func() error) `yaml:"-"`
+	// Wall, if set, stands in for this machine's clock in telling the date.
+	Wall func() time.Time `yaml:"-"`
 }
 
 const automatic = -1

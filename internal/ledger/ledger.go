@@ -79,6 +79,9 @@ func run(ctx context.Context, cfg Config) error {
 	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
 	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add, Ending: bars.ending})
 	playlists.Told, playlists.Paused = changes.AppendTold, func() bool { return machine.Stats().Paused }
+	if cfg.Wall != nil {
+		playlists.Wall = cfg.Wall
+	}
 	var s *service
 	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
 	if err != nil {

@@ -45,6 +45,8 @@ type network struct {
 	stops   map[string]func()
 	// health holds each node's check, by name.
 	health sync.Map
+	// skew holds the time.Duration by which a node's clock is wrong, by name.
+	skew sync.Map
 
 	admin, owner, operator, worker, gateway, referee party
 	incarnation                                      *proof.Signer
@@ -126,6 +128,10 @@ func (n *network) launch(m raft.Member) <-chan struct{} {
 	ready, cfg := make(chan struct{}), n.config(m)
 	cfg.Ready = func() { close(ready) }
 	cfg.Health = func(check func() error) { n.health.Store(m.Name, check) }
+	cfg.Wall = func() time.Time {
+		skew, _ := n.skew.LoadOrStore(m.Name, time.Duration(0))
+		return time.Now().Add(skew.(time.Duration))
+	}
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := ledger.Run(ctx, cfg); err != nil {

@@ -40,6 +40,8 @@ type Server struct {
 	// Paused reports whether the ledger is between a restore and its release. Set both before any machine is used.
 	Told   func(playlist.Told)
 	Paused func() bool
+	// Wall is this machine's clock. It may be replaced before any machine is used.
+	Wall func() time.Time
 
 	born         time.Time
 	node         Node
@@ -63,6 +65,7 @@ func NewServer(network *identity.Network) *Server {
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
+	s.Wall, s.calendar.wall = time.Now, func() time.Time { return s.Wall() }
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
 	}
