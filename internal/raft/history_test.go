@@ -243,3 +243,22 @@ func TestALoneNodeThatWaitsFollowsItsNetworkFile(t *testing.T) {
 		h.awaitServing()
 	})
 }
+
+func TestAFoundingNodeThatStartsLateCallsNobodyAStranger(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 2)
+		all := c.hosts
+		all[0].start()
+		all[1].start()
+		time.Sleep(5 * time.Second)
+		all[1].stop()
+		all[2].start()
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			require.NoError(t, all[2].Strangers())
+			require.NoError(t, all[0].Strangers())
+		}
+		all[1].start()
+		c.requireLines()
+	})
+}
