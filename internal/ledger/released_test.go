@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -91,11 +92,12 @@ func TestAReleasedLedgerKeepsItsInvoicesAndCaps(t *testing.T) {
 }
 
 func (n *network) requireReleasedState() {
+	began := time.Now()
 	// The second start reads whatever the first one wrote.
 	for range 2 {
 		n.start(n.members...)
 		n.requireReleasedMoney()
-		n.requireReleasedPlaylists()
+		n.requireReleasedPlaylists(began)
 		n.stops["ledger-0"]()
 	}
 	n.start(n.members...)
@@ -137,7 +139,9 @@ func (n *network) requireReleasedMoney() {
 	require.Equal(n, prototext.Format(&want), prototext.Format(got))
 }
 
-func (n *network) requireReleasedPlaylists() {
+// The archives' broadcasts have been silent for up to 7 s, and that goes on from when the ledger first ran here.
+func (n *network) requireReleasedPlaylists(since time.Time) {
+	mayBeSilentFor := func(d time.Duration) bool { return 7*time.Second+time.Since(since) >= d }
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	playlists := playlink.NewClient(n.public, n.gateway.Identity)
@@ -150,12 +154,14 @@ func (n *network) requireReleasedPlaylists() {
 		require.Len(n, views, 8)
 		for channel, want := range views {
 			got := must(playlists.Read(ctx, channel, nil))
+			want.Ended = want.Ended || got.Ended && mayBeSilentFor(playlist.Silence)
 			require.Equal(n, []any{want.Broadcast, want.Ladder, want.Entries, want.Ended}, []any{got.Broadcast, got.Ladder, got.Entries, got.Ended}, channel)
 		}
 		var want pb.ListChannelsResponse
 		require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("channels.pb"))), &want))
 		for i, got := range must(n.admin.ListChannels(ctx, &pb.ListChannelsRequest{Usage: true})).Activities {
 			got.Latest = nil
+			want.Activities[i].OnAir = want.Activities[i].OnAir && (got.OnAir || !mayBeSilentFor(playlist.OffAir))
 			require.Equal(n, prototext.Format(want.Activities[i]), prototext.Format(got), want.Channels[i].Name)
 		}
 		return
@@ -168,7 +174,7 @@ func (n *network) requireReleasedPlaylists() {
 			began[i].MaxFrameRate = 0
 		}
 		require.Equal(n, began, view.Ladder)
-		require.Equal(n, channel == "film", view.Ended)
+		require.Equal(n, channel == "film" || view.Ended && mayBeSilentFor(playlist.Silence), view.Ended)
 		require.Len(n, view.Entries, 4)
 		for i, got := range view.Entries {
 			want := playlist.Entry{Position: proof.Position(i), DurationMs: 2000, Discontinuity: i == 2, Until: got.Until}
