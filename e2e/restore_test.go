@@ -19,7 +19,7 @@ import (
 // restoreAlone puts a backup on a network's one ledger node, redoes nothing, and leaves all other nodes running.
 func (n *network) restoreAlone(backup string) {
 	n.restorePaused(backup)
-	n.tombola("ledger", "release").ok()
+	n.tombola("ledger", "release", "--skip-redo").ok()
 }
 
 func (n *network) restorePaused(backup string) {
@@ -112,6 +112,6 @@ func TestNoBroadcastBeginsBetweenARestoreAndItsRelease(t *testing.T) {
 		require.NotContains(t, n.Gateways[0].LogTail(10_000), "broadcast admitted")
 		return strings.Contains(n.Gateways[0].LogTail(10_000), "tombola ledger release")
 	})
-	n.tombola("ledger", "release").ok()
+	n.tombola("ledger", "release", "--skip-redo").ok()
 	eventually(t, "a listing", func() bool { return n.pushClip(news.StreamKey) == http.StatusOK })
 }

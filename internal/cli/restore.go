@@ -51,12 +51,12 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 	}
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
 		// The timeout is for each call, since a log can be long.
-		redo := func(changes ...*tombolav1.Change) (*tombolav1.RedoResponse, error) {
+		redo := func(request *tombolav1.RedoRequest) (*tombolav1.RedoResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 			defer cancel()
-			return ledger.Redo(ctx, &tombolav1.RedoRequest{Changes: changes})
+			return ledger.Redo(ctx, request)
 		}
-		reply, err := redo()
+		reply, err := redo(&tombolav1.RedoRequest{})
 		if err != nil {
 			return err
 		}
@@ -82,13 +82,16 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 			result.problem("Forked: %s", forked)
 		}
 		for changes := range slices.Chunk(plan.Changes, money.MaxRedone) {
-			if reply, err = redo(changes...); err != nil {
+			if reply, err = redo(&tombolav1.RedoRequest{Changes: changes}); err != nil {
 				return fmt.Errorf("%w; run this again, which is safe", err)
 			}
 			result.Redone += len(changes) - len(reply.Refusals)
 			for _, refusal := range reply.Refusals {
 				result.problem("Refused (%s): %s", refusal.Cause, changelog.Line(changes[refusal.Index]))
 			}
+		}
+		if reply, err = redo(&tombolav1.RedoRequest{Last: true}); err != nil {
+			return fmt.Errorf("%w; run this again, which is safe", err)
 		}
 		for _, debtor := range slices.Sorted(maps.Keys(reply.Debts)) {
 			result.problem("Short by %d: %s owes that, and it is taken from whatever comes in", reply.Debts[debtor], debtor)
@@ -106,6 +109,7 @@ func debt(amount uint64) string {
 }
 
 type ledgerRelease struct {
+	SkipRedo bool `help:"Release though no redo has finished. What was paid since the backup can then be paid again."`
 	Access
 }
 
@@ -117,7 +121,7 @@ func (releaseResult) Print(w io.Writer) { fmt.Fprintln(w, "Withdrawals are no lo
 
 func (c ledgerRelease) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
-		if _, err := ledger.ReleaseWithdrawals(ctx, &tombolav1.ReleaseWithdrawalsRequest{}); err != nil {
+		if _, err := ledger.ReleaseWithdrawals(ctx, &tombolav1.ReleaseWithdrawalsRequest{OnlyIfRedone: !c.SkipRedo}); err != nil {
 			return err
 		}
 		return c.print(w, releaseResult{})

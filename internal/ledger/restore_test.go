@@ -103,6 +103,36 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 	}
 }
 
+// The guide's two commands may be run in a row, and nothing can be redone after the second.
+func TestAReleaseWaitsForARedoThatHasRunToItsEnd(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
+	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
+	refused := func(when string) {
+		require.Contains(t, n.run(1, "release"), "--skip-redo", when)
+		require.True(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld, when)
+	}
+	redo := []string{"redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl"), n.path("ledger-2.lost/changes.jsonl")}
+	n.restore(backup, ".lost")
+	refused("before any redo")
+	n.run(0, redo...)
+	n.run(1, "redo", n.path("no-such-file"))
+	refused("after one that failed")
+	n.run(0, redo...)
+
+	n.restore(must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup, ".lost-again")
+	refused("after one that came before the backup")
+	n.run(0, redo...)
+	n.run(0, "release")
+	n.run(0, "release")
+	require.EqualValues(t, 1_000_001, n.account().Deposit)
+
+	n.restore(backup, ".lost-with-its-logs")
+	n.run(0, "release", "--skip-redo")
+	require.False(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld)
+}
+
 func second[T any](_ T, err error) error { return err }
 
 func TestARedoThatRevokesItsOwnKeyIsFinishedWithAnother(t *testing.T) {
@@ -120,6 +150,7 @@ func TestARedoThatRevokesItsOwnKeyIsFinishedWithAnother(t *testing.T) {
 	redo := []string{"redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl"), n.path("ledger-2.lost/changes.jsonl")}
 	require.Contains(t, n.run(1, redo...), "is revoked; issue a key under a new name")
 	n.admin = successor
+	n.run(1, "release")
 	require.Contains(t, n.run(0, redo...), "Problems: 0.")
 	require.EqualValues(t, 1_000_000+money.MaxRedone, n.account().Deposit)
 }

@@ -3984,7 +3984,9 @@ type RedoRequest struct {
 	// Before money format 5.
 	Change *Change `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
 	// In order. With none, the reply only says what the ledger has.
-	Changes       []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// It ends a redo: the logs have no more.
+	Last          bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4031,6 +4033,13 @@ func (x *RedoRequest) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *RedoRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type RedoResponse struct {
@@ -4168,7 +4177,9 @@ func (x *LastChange) GetTime() string {
 }
 
 type ReleaseWithdrawalsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refuse unless the newest RedoRequest since the restore was the last of its redo.
+	OnlyIfRedone  bool `protobuf:"varint,1,opt,name=only_if_redone,json=onlyIfRedone,proto3" json:"only_if_redone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4201,6 +4212,13 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
+	if x != nil {
+		return x.OnlyIfRedone
+	}
+	return false
 }
 
 type ReleaseWithdrawalsResponse struct {
@@ -4287,9 +4305,11 @@ type GetNodeResponse struct {
 	DiskFreeBytes  uint64 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// A write to its folder or its change log has been out for seconds.
-	DiskHung      bool `protobuf:"varint,7,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskHung bool `protobuf:"varint,7,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
+	// It has the log, and still fetches its peers' disputes, which are outside that.
+	CopyingDisputes bool `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -4367,6 +4387,13 @@ func (x *GetNodeResponse) GetDiskTotalBytes() uint64 {
 func (x *GetNodeResponse) GetDiskHung() bool {
 	if x != nil {
 		return x.DiskHung
+	}
+	return false
+}
+
+func (x *GetNodeResponse) GetCopyingDisputes() bool {
+	if x != nil {
+		return x.CopyingDisputes
 	}
 	return false
 }
@@ -5833,10 +5860,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\x04 \x03(\v2\x14.tombola.v1.Life.GapR\x04gaps\x1a/\n" +
 	"\x03Gap\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"g\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"{\n" +
 	"\vRedoRequest\x12*\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\x12,\n" +
-	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\"\x85\x04\n" +
+	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x85\x04\n" +
 	"\fRedoResponse\x12<\n" +
 	"\brefusals\x18\x03 \x03(\v2 .tombola.v1.RedoResponse.RefusalR\brefusals\x12&\n" +
 	"\x05lives\x18\x04 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x121\n" +
@@ -5856,10 +5884,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"LastChange\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\tR\x04time\"\x1b\n" +
-	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"A\n" +
+	"\x19ReleaseWithdrawalsRequest\x12$\n" +
+	"\x0eonly_if_redone\x18\x01 \x01(\bR\fonlyIfRedone\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
-	"\x0eGetNodeRequest\"\x9b\x03\n" +
+	"\x0eGetNodeRequest\"\xc6\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -5867,7 +5896,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04seen\x18\x04 \x03(\v2\x12.tombola.v1.HolderR\x04seen\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
-	"\tdisk_hung\x18\a \x01(\bR\bdiskHung\x1a\x8b\x01\n" +
+	"\tdisk_hung\x18\a \x01(\bR\bdiskHung\x12)\n" +
+	"\x10copying_disputes\x18\b \x01(\bR\x0fcopyingDisputes\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +

@@ -219,7 +219,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		s.noteBackup()
 		return nil, nil
 	case *moneyv1.Command_ReleaseWithdrawals:
-		return s.release(), nil
+		return s.release(c.ReleaseWithdrawals)
 	case *moneyv1.Command_StartRun:
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:

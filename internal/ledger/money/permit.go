@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -102,6 +104,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if err == nil && s.paused() && s.takesName(cmd) {
 		return errNamesHeld
 	}
+	if err == nil && s.paused() && needsLimits(cmd) {
+		return errSetupHeld
+	}
 	return cmp.Or(err, s.checkSeen(cmd))
 }
 
@@ -114,6 +119,12 @@ func (s *state) takesName(cmd *moneyv1.Command) bool {
 		return s.operators[c.CreateOperator.Name] == nil
 	}
 	return false
+}
+
+// needsLimits reports whether a command must keep to staff's limits, of which the newest may be yet to be redone.
+func needsLimits(cmd *moneyv1.Command) bool {
+	update := cmd.GetUpdateChannel()
+	return !isStaff(cmd.Caller) && (cmd.GetCreateChannel() != nil || len(update.GetLadder()) > 0 || proto.Size(update.GetSettings()) > 0)
 }
 
 func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

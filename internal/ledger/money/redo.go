@@ -38,6 +38,7 @@ func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 			reply.Refusals = append(reply.Refusals, &pb.RedoResponse_Refusal{Index: uint32(i), Cause: err.Error()})
 		}
 	}
+	l.Redone = r.Last
 	s.collectDebts()
 	for scope, debt := range s.debtors {
 		reply.Debts[scope] = *debt

@@ -48,7 +48,6 @@ func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
 		err = s.redoChannelEdit(e, func(channel *pb.Channel) {
 			set(channel)
 			channel.Ends += ends
-			s.keepToLimits(e, channel)
 		})
 	}
 	if err == nil {
@@ -90,19 +89,6 @@ func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error 
 	}
 	s.replaceChannel(old, changed)
 	return nil
-}
-
-// keepToLimits keeps an owner from escaping staff's cap by setting its own before the cap is redone.
-func (s *state) keepToLimits(e *pb.Change_Edit, c *pb.Channel) {
-	if c.Settings == nil || c.Limits == nil {
-		return
-	}
-	for _, each := range caps(c.Settings, c.Limits) {
-		since := s.lineage.Stamps[settingOf(e, "settings."+each.name)].GetLifeUnixMs() == Name(s.lineage.Present)
-		if asked := *each.asked; since && asked != nil && *each.limit > 0 && (*asked == 0 || *asked > *each.limit) {
-			*each.asked = new(*each.limit)
-		}
-	}
 }
 
 // redoChannelUpdate is for a line from before version 5. Those logs have no creations, and name no account.

@@ -116,7 +116,7 @@ func TestARedoNeverUndoesALaterChange(t *testing.T) {
 	s.unixMs -= 3_600_000 // Whatever the clock says.
 	s.restore(backup)
 	rotate("third")
-	s.createChannel("sport", "again")
+	s.must(admin, &pb.Channel{Name: "sport", Account: "acme", StreamKeyHash: key("again")})
 	check()
 	check()
 	s.release()
@@ -278,17 +278,36 @@ func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
 }
 
 func TestAnOwnerCannotEscapeACapThatIsYetToBeRedone(t *testing.T) {
-	s := newSaga(t)
-	limit := func(caller *moneyv1.Caller, kbps uint32) {
-		s.must(caller, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Settings: &pb.ChannelSettings{MaxKbps: &kbps}})
+	update := func(s *saga, settings *pb.ChannelSettings) *pb.UpdateChannelRequest {
+		return &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Settings: settings}
 	}
-	s.createChannel("news", "first")
-	backup := s.m.Snapshot()
-	limit(admin, 3000)
-	s.restore(backup)
-	limit(as("acme"), 9000)
-	require.Empty(t, s.redo(s.files...))
-	require.EqualValues(t, 3000, s.channel("news").Settings.GetMaxKbps())
+	for name, escape := range map[string]func(*saga) proto.Message{
+		"a cap":         func(s *saga) proto.Message { return update(s, &pb.ChannelSettings{MaxKbps: new(uint32(9000))}) },
+		"a priority":    func(s *saga) proto.Message { return update(s, &pb.ChannelSettings{Priority: new(int32(0))}) },
+		"a new channel": func(*saga) proto.Message { return &pb.Channel{Name: "sport", Account: "acme", StreamKeyHash: key("k")} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSaga(t)
+			s.createChannel("news", "first")
+			backup := s.m.Snapshot()
+			s.must(admin, update(s, &pb.ChannelSettings{MaxKbps: new(uint32(3000)), Priority: new(int32(-1))}))
+			check := func() {
+				for _, c := range s.inspect().Channels {
+					require.EqualValues(t, 3000, c.Settings.GetMaxKbps())
+					require.EqualValues(t, -1, c.Settings.GetPriority())
+				}
+			}
+			s.restore(backup)
+			s.do(as("acme"), escape(s))
+			s.must(as("acme"), &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", StreamKeyHash: key("second")})
+			require.Empty(t, s.redo(s.files...))
+			check()
+			s.release()
+			s.recover(backup)
+			check()
+			require.Equal(t, key("second"), s.channel("news").StreamKeyHash, "a key that has leaked can be changed at any time")
+		})
+	}
 }
 
 func TestAnUpgradeThatStaffWentBackFromIsNotRedone(t *testing.T) {
@@ -358,7 +377,7 @@ func TestCapsFromBeforeAnUpgradeBindAnAccountsNewChannels(t *testing.T) {
 		kbps   uint32
 	}{
 		"in place":      {s.upgrade, 3000},
-		"from a backup": {s.restore, 3000},
+		"from a backup": {func(old []byte) { s.restore(old); s.release() }, 3000},
 		"through version 4, where staff set another": {func(old []byte) {
 			s.m = s.machine()
 			require.NoError(t, s.m.Restore(old))

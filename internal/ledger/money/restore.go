@@ -18,6 +18,10 @@ var (
 		"try again once the network's staff have run `tombola ledger release`")
 	errNamesHeld = Refuse(Unmet, "no account or operator can be created, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
+	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder, because the ledger was restored from a backup; "+
+		"try again once they have run `tombola ledger release`")
+	errNotRedone = Refuse(Unmet, "the last `tombola ledger redo` since the restore did not finish, or there was none, and after a release nothing can be redone; "+
+		"run it, or give --skip-redo if every change log is lost")
 	errNotHeld = Refuse(Unmet, "changes can be redone only between a restore and `tombola ledger release`")
 )
 
@@ -34,16 +38,19 @@ func (s *state) restore() {
 		// Staff have gone on from whatever they did not redo, and it would now undo what they did instead.
 		l.ClosedBeforeUnixMs = Name(l.Present)
 	}
-	l.Resuming, l.WithdrawalsHeld = true, true
+	l.Resuming, l.WithdrawalsHeld, l.Redone = true, true, false
 }
 
-func (s *state) release() *pb.ReleaseWithdrawalsResponse {
-	paused := s.paused()
-	s.lineage.WithdrawalsHeld, s.lineage.Stamps, s.lineage.PaidEarly = false, nil, nil
+func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {
+	l, paused := s.lineage, s.paused()
+	if paused && r.OnlyIfRedone && !l.Redone {
+		return nil, errNotRedone
+	}
+	l.WithdrawalsHeld, l.Redone, l.Stamps, l.PaidEarly = false, false, nil, nil
 	if paused {
 		s.logLineage(false)
 		s.recallBooks()
 		s.settleDue()
 	}
-	return &pb.ReleaseWithdrawalsResponse{}
+	return &pb.ReleaseWithdrawalsResponse{}, nil
 }

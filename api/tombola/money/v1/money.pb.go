@@ -1210,6 +1210,8 @@ type Lineage struct {
 	// A book that is drawn by this round may be open in a backup, so its voids are logged.
 	BackedUpDraws uint64                   `protobuf:"varint,9,opt,name=backed_up_draws,json=backedUpDraws,proto3" json:"backed_up_draws,omitempty"`
 	LastChanges   map[int64]*v1.LastChange `protobuf:"bytes,10,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// While withdrawals are held: the newest redo has run to its end.
+	Redone        bool `protobuf:"varint,11,opt,name=redone,proto3" json:"redone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1314,13 @@ func (x *Lineage) GetLastChanges() map[int64]*v1.LastChange {
 		return x.LastChanges
 	}
 	return nil
+}
+
+func (x *Lineage) GetRedone() bool {
+	if x != nil {
+		return x.Redone
+	}
+	return false
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -2155,7 +2164,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"forgetting\x12\x1d\n" +
 	"\n" +
 	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
-	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xe6\x05\n" +
+	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xfe\x05\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2168,7 +2177,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"paid_early\x18\b \x03(\v2\x18.tombola.money.v1.UnlockR\tpaidEarly\x12&\n" +
 	"\x0fbacked_up_draws\x18\t \x01(\x04R\rbackedUpDraws\x12M\n" +
 	"\flast_changes\x18\n" +
-	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x1aA\n" +
+	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x12\x16\n" +
+	"\x06redone\x18\v \x01(\bR\x06redone\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
