@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/hex"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,8 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestAnOpenPlayerGoesOnAfterARestoreHasTakenPositionsBack(t *testing.T) {
@@ -35,6 +41,49 @@ func TestAnOpenPlayerGoesOnAfterARestoreHasTakenPositionsBack(t *testing.T) {
 	awaitDrained(t, c)
 	encode(t, c.RTMPURL, smallPicture, withSound)
 	p.await("an early position", func(s playerState) bool { return s.Position < 28 && s.State == "Playing, verified" })
+}
+
+func TestAConvictionIsNotAnnouncedAgainAfterARestore(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways = 1, 1
+	n := startNetwork(t, spec)
+	worker, err := identity.Load(n.Workers[0].KeyFile())
+	require.NoError(t, err)
+	referee, err := identity.Load(n.Referees[0].KeyFile())
+	require.NoError(t, err)
+	engine := n.inspect().Engines[0].Id
+	convict := func(source byte) string {
+		ledger, job := client.New(n.Network, referee), proof.Job{Channel: "news", Engine: engine, Source: proof.Hash{source}}
+		defer ledger.Close()
+		receipt, verdict := proof.Receipt{Job: job, Worker: worker.Key(), Output: proof.Hash{1}}, proof.Receipt{Job: job, Worker: referee.Key()}
+		worker.Sign(n.Network.Key, &receipt)
+		referee.Sign(n.Network.Key, &verdict)
+		conviction, err := ledger.Convict(bounded(t), &tombolav1.ConvictRequest{Receipt: canon.Marshal(&receipt), Verdict: canon.Marshal(&verdict)})
+		require.NoError(t, err)
+		return hex.EncodeToString(conviction.Id)
+	}
+	backup, changes := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "changes.jsonl")
+	n.tombola("ledger", "backup", backup).ok()
+	first, event := convict(1), "worker.convicted/operator-1/"+worker.Key().String()
+	h.await(event)
+	eventually(t, "the ledger to hear that the event was taken", func() bool {
+		text, err := os.ReadFile(filepath.Join(n.Ledgers[0].DataDir(), "changes.jsonl"))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(changes, text, 0o600))
+		return regexp.MustCompile(`"convicted":true.*\n`).Match(text)
+	})
+
+	n.restorePaused(backup)
+	n.tombola("ledger", "redo", changes).ok()
+	awaitLog(t, n.Gateways[0], 2, "msg=worker.convicted")
+	n.tombola("ledger", "release").ok()
+	n.tombola("conviction", "overturn", first).ok()
+	convict(2)
+	h.await(event + "/2@") // A worker's events come in order.
+	for _, id := range h.ids() {
+		require.NotContains(t, id, event+"@")
+	}
 }
 
 func TestEveryBroadcastGetsOneEndThroughARestore(t *testing.T) {

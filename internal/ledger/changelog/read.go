@@ -29,8 +29,8 @@ type Plan struct {
 	Forked []string
 	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
-	// Told has the last start or end that the webhook has taken, by channel.
-	Told map[string]playlist.Told
+	// Told has what the webhook has taken: each channel's last start or end, and every conviction.
+	Told map[playlist.Told]playlist.Told
 }
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
@@ -39,7 +39,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
 	}
-	plan, wanted, closed := &Plan{Told: map[string]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
+	plan, wanted, closed := &Plan{Told: map[playlist.Told]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
 	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
 	for _, path := range paths {
 		if err := scan(path, networkOf(network), plan.hear, forks.read); err != nil {

@@ -29,7 +29,11 @@ func parseTold(line []byte, network string) *playlist.Told {
 }
 
 func (p *Plan) hear(t playlist.Told) {
-	if last, known := p.Told[t.Channel]; !known || t.Compare(last) > 0 {
-		p.Told[t.Channel] = t
+	of := playlist.Told{Channel: t.Channel}
+	if t.Convicted {
+		of = t
+	}
+	if last, known := p.Told[of]; !known || t.Compare(last) > 0 {
+		p.Told[of] = t
 	}
 }

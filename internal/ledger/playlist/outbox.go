@@ -158,17 +158,23 @@ func (m *Machine) post(n Notice) {
 
 // report posts what a gateway has seen, unless one has said so already.
 func (m *Machine) report(subject string, r *Report) {
-	o := &m.outbox
-	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= m.now })
+	if m.outbox.isNews(m.now, subject, r) {
+		m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator})
+	}
+}
+
+// isNews notes a report, and says whether it is the first of its kind.
+func (o *outbox) isNews(now Time, subject string, r *Report) bool {
+	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= now })
 	if slices.ContainsFunc(o.mentions, func(old mention) bool { return old.subject == subject && old.turn == r.Turn && old.times == r.Times }) {
-		return
+		return false
 	}
 	until := never
 	if r.Turn != Convicted {
-		until = m.now.Add(fundsEvery)
+		until = now.Add(fundsEvery)
 	}
 	o.mentions = append(o.mentions[max(0, len(o.mentions)+1-maxNotices):], mention{subject, r.Turn, r.Times, until})
-	m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator})
+	return true
 }
 
 func (o *outbox) collect(now Time, gateway uint64, round *Round, out *Outcome) (r Result) {
@@ -193,7 +199,7 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 		switch {
 		case !found:
 		case answer.Taken:
-			if q == broadcastQueue {
+			if q == broadcastQueue || q == convictionQueue {
 				out.Told = append(out.Told, queue[i].told())
 			}
 			o.letters[q] = slices.Delete(queue, i, i+1)

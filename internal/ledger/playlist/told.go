@@ -6,18 +6,20 @@ import (
 )
 
 // A restore takes a group back to its backup, but the webhook's service has heard what came after. So ledger nodes
-// keep what it has taken in their change logs, and the restored group is given each channel's last.
+// keep what it has taken in their change logs, and the restored group is given each channel's last, and every conviction.
 
-// A Told is a notice of a broadcast's start or end that the service has taken.
+// A Told is a notice of a broadcast's start or end, or of a conviction, that the service has taken.
 type Told struct {
+	// Channel is the worker's key, if Convicted.
 	Channel   string `json:"channel"`
 	Broadcast uint64 `json:"broadcast"`
 	Times     uint32 `json:"resumes"`
 	OnAir     bool   `json:"on_air"`
+	Convicted bool   `json:"convicted,omitempty"`
 }
 
 func (n *Notice) told() Told {
-	return Told{n.Subject, n.Broadcast, n.Times, n.Turn == Started || n.Turn == Resumed}
+	return Told{n.Subject, n.Broadcast, n.Times, n.Turn == Started || n.Turn == Resumed, n.Turn == Convicted}
 }
 
 // Compare orders two of one channel as they were made.
@@ -36,6 +38,8 @@ func (t Told) Command() Command {
 	report := &Report{Turn: Lost, Times: t.Times}
 	if t.OnAir {
 		report.Turn = Started
+	} else if t.Convicted {
+		report.Turn = Convicted
 	}
 	return Command{Op: OpTold, Channel: t.Channel, Broadcast: t.Broadcast, Report: report}
 }
@@ -51,7 +55,12 @@ func (ch *channel) hasAnnounced(t Told) bool {
 // catchUp runs Told. It drops the notices that the service has had, and ends a broadcast that the group has forgotten.
 func (m *Machine) catchUp(cmd *Command, out *Outcome) {
 	t := (&Notice{Subject: cmd.Channel, Broadcast: cmd.Broadcast, Turn: cmd.Report.Turn, Times: cmd.Report.Times}).told()
-	queue := &m.outbox.letters[broadcastQueue]
+	queue := &m.outbox.letters[cmd.Report.Turn.queue()]
+	if t.Convicted {
+		*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.told() == t })
+		m.outbox.isNews(m.now, t.Channel, cmd.Report) // Gateways report it again for as long as its bond is held.
+		return
+	}
 	*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Subject == t.Channel && l.told().Compare(t) <= 0 })
 	ch := m.channels[t.Channel]
 	if ch.hasAnnounced(t) {

@@ -15,15 +15,15 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 		told  Told
 		want  []string
 	}{
-		"a channel that is new":           {0, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
-		"one that has come and gone":      {0, Told{"news", 1, 0, false}, nil},
-		"one that has since been listed":  {1, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
-		"one that is still on air":        {2, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
-		"one that has ended":              {2, Told{"news", 1, 0, false}, nil},
-		"one that was lost and came back": {2, Told{"news", 1, 1, true}, []string{notice(1, Lost, 1)}},
-		"one that has a successor":        {2, Told{"news", 5, 0, true}, []string{notice(5, Lost, 0)}},
-		"an end that was never taken":     {3, Told{"news", 1, 0, true}, []string{notice(1, Finished, 0)}},
-		"an end that was":                 {3, Told{"news", 1, 0, false}, nil},
+		"a channel that is new":           {0, Told{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
+		"one that has come and gone":      {0, Told{"news", 1, 0, false, false}, nil},
+		"one that has since been listed":  {1, Told{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
+		"one that is still on air":        {2, Told{"news", 1, 0, true, false}, []string{notice(1, Lost, 0)}},
+		"one that has ended":              {2, Told{"news", 1, 0, false, false}, nil},
+		"one that was lost and came back": {2, Told{"news", 1, 1, true, false}, []string{notice(1, Lost, 1)}},
+		"one that has a successor":        {2, Told{"news", 5, 0, true, false}, []string{notice(5, Lost, 0)}},
+		"an end that was never taken":     {3, Told{"news", 1, 0, true, false}, []string{notice(1, Finished, 0)}},
+		"an end that was":                 {3, Told{"news", 1, 0, false, false}, nil},
 	} {
 		for _, pauseMs := range []int64{0, 2 * OffAir.Milliseconds()} {
 			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
@@ -56,22 +56,22 @@ func TestABroadcastThatGoesOnAfterARestoreIsResumedUnderANewCount(t *testing.T) 
 	l := newLeader()
 	l.startAnnounced("first")
 	l.wait(OffAir.Milliseconds())
-	l.apply(Told{"news", 1, 2, false}.Command())
+	l.apply(Told{"news", 1, 2, false, false}.Command())
 	l.list("news", 30_000)
 	notices := l.deliver(broadcastQueue)
 	require.Len(t, notices, 1)
-	require.Equal(t, Told{"news", 1, 3, true}, notices[0].told())
+	require.Equal(t, Told{"news", 1, 3, true, false}, notices[0].told())
 }
 
 func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 	for onAir, want := range map[bool][]Told{
-		true:  {{"news", 1, 1, false}},
-		false: {{"news", 1, 2, true}, {"news", 1, 2, false}},
+		true:  {{"news", 1, 1, false, false}},
+		false: {{"news", 1, 2, true, false}, {"news", 1, 2, false, false}},
 	} {
 		l := newLeader()
 		l.wait(Silence.Milliseconds())
 		l.startAnnounced("first")
-		l.apply(Told{"news", 1, 1, onAir}.Command())
+		l.apply(Told{"news", 1, 1, onAir, false}.Command())
 		l.list("news", 30_000)
 		l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1})
 		var got []Told
@@ -81,4 +81,30 @@ func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 		}
 		require.Equal(t, want, got)
 	}
+}
+
+func TestARestoredGroupAnnouncesOnlyTheConvictionsThatTheWebhookHasNotHeard(t *testing.T) {
+	convict := func(l *leader, worker string, overturned uint32) {
+		l.apply(Command{Op: OpReport, Channel: worker, Report: &Report{Turn: Convicted, Times: overturned}})
+	}
+	lost, restored := newLeader(), newLeader()
+	convict(lost, "waiting at the backup", 0)
+	convict(lost, "since", 0)
+	convict(restored, "waiting at the backup", 0)
+	convict(restored, "never taken", 0)
+	var answers []Answer
+	for _, n := range lost.collect(1).Notices {
+		answers = append(answers, Answer{Number: n.Number, Taken: true})
+	}
+	for _, told := range lost.commit(&Batch{Commands: []Command{{Op: OpCollect, Round: &Round{Answers: answers}}}}).Told {
+		restored.apply(told.Command())
+	}
+	restored.restart(t)
+	convict(restored, "since", 0)
+	convict(restored, "since", 1)
+	var got []string
+	for _, n := range restored.deliver(convictionQueue) {
+		got = append(got, fmt.Sprint(n.Subject, " ", n.Times))
+	}
+	require.Equal(t, []string{"never taken 0", "since 1"}, got)
 }
