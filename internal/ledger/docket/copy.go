@@ -40,13 +40,14 @@ func (s *Store) Copy(ctx context.Context, peers Nodes) {
 			} else if len(disputes) > 0 {
 				s.note(address, copying)
 			}
-			var failure error
-			for _, listed := range disputes {
-				failure = cmp.Or(s.copyOne(ctx, peer, listed), failure)
+			answering, failure := s.copyAll(ctx, peer, disputes)
+			if !answering {
+				s.note(address, unreachable)
+				return false
 			}
 			if tries++; failure != nil && tries < copyTries {
 				return false
-			} else if failure != nil && ctx.Err() == nil {
+			} else if failure != nil {
 				slog.Warn("could not fetch a dispute's evidence from another node", "node", address, "error", failure)
 			}
 			s.note(address, copied)
@@ -54,6 +55,26 @@ func (s *Store) Copy(ctx context.Context, peers Nodes) {
 			return true
 		})
 	})
+}
+
+// copyAll keeps only the claims once the peer answers no list either, or each would wait for its evidence in turn.
+func (s *Store) copyAll(ctx context.Context, peer api.DocketServiceClient, disputes []*pb.Dispute) (answering bool, failure error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	for _, listed := range disputes {
+		err := s.copyOne(ctx, peer, listed)
+		if failure = cmp.Or(failure, err); err != nil && !answers(ctx, peer) {
+			giveUp()
+		}
+	}
+	return ctx.Err() == nil, failure
+}
+
+func answers(ctx context.Context, peer api.DocketServiceClient) bool {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	_, err := peer.ListDisputes(ctx, &pb.ListDisputesRequest{})
+	return err == nil
 }
 
 // copyOne keeps the claim even if it returns why its evidence did not come. What this node cannot keep is tried again in the peer's next era.

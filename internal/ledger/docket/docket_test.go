@@ -35,6 +35,8 @@ type host struct {
 	// fetches counts the calls for evidence.
 	fetches    atomic.Int64
 	fetchTakes time.Duration
+	// paused leaves lists and calls for evidence unanswered.
+	paused atomic.Bool
 	// delay says how long a filing takes to come, if it is set.
 	delay func(*pb.Dispute) time.Duration
 }
@@ -58,6 +60,10 @@ func (h *host) FileDispute(ctx context.Context, d *pb.Dispute) (*pb.FileDisputeR
 }
 
 func (h *host) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
+	if h.paused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return call(ctx, h, (*Store).ListDisputes, r)
 }
 
@@ -65,6 +71,10 @@ func (h *host) GetDispute(ctx context.Context, r *pb.GetDisputeRequest) (*pb.Dis
 	h.fetches.Add(1)
 	if h.fetchTakes > 0 {
 		time.Sleep(h.fetchTakes)
+	}
+	if h.paused.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	return call(ctx, h, (*Store).GetDispute, r)
 }
@@ -454,6 +464,33 @@ func TestNodesThatLackDisputesDoNotVouchForEachOther(t *testing.T) {
 			require.True(t, hasCopied())
 		})
 	}
+}
+
+func TestAPeerThatIsPausedInMidCopyHoldsANodeUpForOneCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir(), fetchTakes: time.Millisecond}}
+		hosts[1].start(t)
+		holder := hosts[2].start(t)
+		var receipts []*proof.Receipt
+		for range 20 {
+			receipt, evidence := signed("wrong")
+			require.NoError(t, holder.file(&pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}, time.Now()))
+			receipts = append(receipts, receipt)
+		}
+		hosts[0].join(t, hosts)
+		time.Sleep(2500 * time.Microsecond)
+		hosts[2].paused.Store(true)
+		referee, _ := follow(t, hosts[:1])
+		time.Sleep(evidenceTimeout + listTimeout + time.Second)
+		require.True(t, hosts[0].store.Load().HasCopied([]string{hosts[1].address(), hosts[2].address()}), "two sound nodes of three do not serve")
+		require.Len(t, referee.View().Open, len(receipts), "the claims had come with the list")
+
+		hosts[2].paused.Store(false)
+		time.Sleep(2 * listTimeout)
+		for _, receipt := range receipts {
+			requireHeard(t, referee, receipt, "wrong")
+		}
+	})
 }
 
 func TestEvidenceThatAPeerCannotGiveHoldsUpNothingElse(t *testing.T) {
