@@ -16,7 +16,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round, DiskHung: s.node.Status(moneyGroup).Stalled}
-	if disk := s.fullest.Load(); disk != nil {
+	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
 	for _, peer := range s.port.Seen() {
@@ -24,8 +24,11 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	}
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
+		if g == moneyGroup && status.Serving && !s.hasDisputes() {
+			status.Serving, reply.CopyingDisputes = false, true
+		}
 		reply.Groups = append(reply.Groups, &pb.GetNodeResponse_Group{
-			Id: uint32(g), Leading: status.Leading, Serving: status.Serving && (g != moneyGroup || s.hasDisputes()), Term: status.Term,
+			Id: uint32(g), Leading: status.Leading, Serving: status.Serving, Term: status.Term,
 			Leader: &pb.Member{Name: status.Leader.Name, Address: status.Leader.Address},
 		})
 	}

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,20 +15,34 @@ const diskInterval = 2 * time.Second
 
 // watchDisk keeps the node's figures of disk space fresh, so that no call waits for a disk that has stalled.
 func (s *service) watchDisk(ctx context.Context, dir, changeLogDir string) {
-	for ok := true; ok; ok = pace.Sleep(ctx, diskInterval) {
-		first, err := vfs.Default.GetDiskUsage(dir)
-		second, secondErr := vfs.Default.GetDiskUsage(changeLogDir)
-		if err = errors.Join(err, secondErr); err != nil {
-			slog.Warn("could not read the free space of the ledger's disks", "error", err)
-			continue
+	s.watchDisks(ctx, vfs.Default, dir, changeLogDir)
+}
+
+// watchDisks asks each by itself, since one may hang while the other fills.
+func (s *service) watchDisks(ctx context.Context, fs vfs.FS, dir, changeLogDir string) {
+	watch := func(dir string, figure *atomic.Pointer[vfs.DiskUsage]) {
+		for ok := true; ok; ok = pace.Sleep(ctx, diskInterval) {
+			usage, err := fs.GetDiskUsage(dir)
+			if err != nil {
+				slog.Warn("could not read the free space of a disk", "dir", dir, "error", err)
+				continue
+			}
+			figure.Store(&usage)
+			fullest := s.fullestDisk()
+			diskFreeGauge.Set(float64(fullest.AvailBytes))
+			diskTotalGauge.Set(float64(fullest.TotalBytes))
 		}
-		usage := &first
-		if float64(second.AvailBytes)/float64(second.TotalBytes) < float64(first.AvailBytes)/float64(first.TotalBytes) {
-			usage = &second
-		}
-		s.disk.Store(&first)
-		s.fullest.Store(usage)
-		diskFreeGauge.Set(float64(usage.AvailBytes))
-		diskTotalGauge.Set(float64(usage.TotalBytes))
 	}
+	go watch(changeLogDir, &s.changeLogDisk)
+	watch(dir, &s.disk)
+}
+
+// fullestDisk returns nil until one has answered.
+func (s *service) fullestDisk() *vfs.DiskUsage {
+	free := func(disk *vfs.DiskUsage) float64 { return float64(disk.AvailBytes) / float64(disk.TotalBytes) }
+	first, second := s.disk.Load(), s.changeLogDisk.Load()
+	if first == nil || second != nil && free(second) < free(first) {
+		return second
+	}
+	return first
 }

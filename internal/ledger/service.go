@@ -34,8 +34,8 @@ type service struct {
 	port      *transport.Server
 	voids     voidWait
 	edits     editPace
-	// disk is the folder's, and fullest is that or the change log's.
-	disk, fullest atomic.Pointer[vfs.DiskUsage]
+	// disk is the folder's.
+	disk, changeLogDisk atomic.Pointer[vfs.DiskUsage]
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {

@@ -13,6 +13,11 @@ import (
 // maxWaitingBytes bounds the lines that wait for a disk that has hung. It is some hours of a large network's.
 const maxWaitingBytes = 64 << 20
 
+// stopPatience is how long a write may have been out when the node is stopping. The ledger's own log has its lines.
+const stopPatience = 10 * time.Second
+
+var errHung = errors.New("its disk has hung")
+
 type file interface {
 	io.WriteCloser
 	Sync() error
@@ -23,6 +28,7 @@ type writer struct {
 	file file
 	// failed is closed once err is set.
 	failed chan struct{}
+	closed chan struct{}
 
 	mu sync.Mutex
 	// out is the batch that the disk has, and next the one that gathers meanwhile. Either may be nil.
@@ -37,7 +43,9 @@ type batch struct {
 	synced chan struct{}
 }
 
-func newWriter(f file) *writer { return &writer{file: f, failed: make(chan struct{})} }
+func newWriter(f file) *writer {
+	return &writer{file: f, failed: make(chan struct{}), closed: make(chan struct{})}
+}
 
 func (w *writer) write(text string) {
 	w.mu.Lock()
@@ -49,7 +57,7 @@ func (w *writer) write(text string) {
 		w.next = &batch{synced: make(chan struct{})}
 	}
 	if w.next.text = append(w.next.text, text...); len(w.next.text) > maxWaitingBytes {
-		w.fail(errors.New("its disk has hung"))
+		w.fail(errHung)
 	} else if w.out == nil {
 		w.flush()
 	}
@@ -116,15 +124,36 @@ func (w *writer) Waited() time.Duration {
 	return time.Since(w.out.began)
 }
 
-// Run returns when ctx ends or the log fails.
+// Run returns when ctx ends or the log fails. From then on, nobody waits for a disk that has hung.
 func (w *writer) Run(ctx context.Context) error {
 	select {
 	case <-w.failed:
 		return w.err
 	case <-ctx.Done():
+		go w.failIfHung()
 		return nil
 	}
 }
 
+func (w *writer) failIfHung() {
+	for waited := w.Waited(); waited < stopPatience; waited = w.Waited() {
+		select {
+		case <-time.After(stopPatience - waited):
+		case <-w.closed:
+			return
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.fail(errHung)
+}
+
 // Close syncs and closes the file.
-func (w *writer) Close() error { return cmp.Or(w.Sync(), w.file.Close()) }
+func (w *writer) Close() error {
+	defer close(w.closed)
+	if err := w.Sync(); err != nil {
+		go w.file.Close() // That may hang too.
+		return err
+	}
+	return w.file.Close()
+}

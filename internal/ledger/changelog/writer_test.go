@@ -47,3 +47,20 @@ func TestLinesDoNotWaitForAHungDiskWithoutBound(t *testing.T) {
 	require.ErrorContains(t, w.Run(t.Context()), "has hung")
 	require.ErrorContains(t, w.Close(), "has hung")
 }
+
+func TestAHungDiskDoesNotKeepANodeFromStopping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &hungFile{woken: make(chan struct{})}
+		defer close(f.woken)
+		w := newWriter(f)
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		require.NoError(t, w.Run(ctx))
+		time.Sleep(time.Minute)
+		w.write("the last commands are applied while it stops")
+		began := time.Now()
+		require.ErrorContains(t, w.Sync(), "has hung", "a snapshot waits for this")
+		require.ErrorContains(t, w.Close(), "has hung")
+		require.Equal(t, stopPatience, time.Since(began))
+	})
+}
