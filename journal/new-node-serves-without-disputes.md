@@ -10,6 +10,6 @@
 A majority without itself, as in Raft's recovery, would have kept two nodes of three from being ready after a restart: an old disk cannot be told from an intact one.
 The same mistake was in `ledger add`, which returned once the log was copied. The guide removes a node next, which may be the only one. It now waits until the new node serves.
 
-**Test.** `TestNodesThatLackDisputesDoNotVouchForEachOther` in `internal/ledger/docket`. The wait of `ledger add` has none of its own.
+**Test.** `TestNodesThatLackDisputesDoNotVouchForEachOther` in `internal/ledger/docket`. The wait of `ledger add` has [its own](remove-while-disputes-copy.md).
 
 **Cost.** A node whose peer is paused or cut off is ready up to 3 s after its start.

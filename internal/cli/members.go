@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -14,6 +15,8 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
+const memberPoll = 100 * time.Millisecond
+
 type memberResult struct {
 	Name    string `json:"name"`
 	Address string `json:"address"`
@@ -21,6 +24,8 @@ type memberResult struct {
 	State string   `json:"state"`
 	Leads []uint32 `json:"leads"`
 	Round uint64   `json:"round"`
+
+	copyingDisputes bool
 }
 
 type membersResult struct {
@@ -61,6 +66,7 @@ func askMember(ctx context.Context, ledger caller, m *tombolav1.Member) memberRe
 	r := memberResult{Name: m.Name, Address: m.Address, State: "unreachable", Leads: []uint32{}}
 	if node, err := ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}); err == nil {
 		r.Name, r.State, r.Round = cmp.Or(r.Name, node.Name), "serving", node.Round
+		r.copyingDisputes = node.CopyingDisputes
 		for _, g := range node.Groups {
 			if !g.Serving || node.DiskHung {
 				r.State = "waiting"
@@ -104,11 +110,10 @@ func (c ledgerAdd) Run(ctx context.Context, w io.Writer) error {
 		member := &tombolav1.Member{Name: string(c.Name), Address: string(c.Address)}
 		members, err := ledger.AddMember(ctx, member)
 		// Disputes are outside the log, and the node that is removed next may be the only one that has them.
-		for err == nil && askMember(ctx, ledger, member).State == "waiting" {
-			pace.Sleep(ctx, 100*time.Millisecond)
-		}
-		if err == nil && ctx.Err() != nil {
-			return nil, fmt.Errorf("%s is a member, but is still catching up; remove no node until `tombola ledger members` shows it as serving", c.Name)
+		for err == nil && askMember(ctx, ledger, member).State != "serving" {
+			if !pace.Sleep(ctx, memberPoll) {
+				return nil, fmt.Errorf("%s is a member, but is still catching up; remove no node until `tombola ledger members` shows it as serving", c.Name)
+			}
 		}
 		return members, err
 	})
@@ -121,6 +126,27 @@ type ledgerRemove struct {
 
 func (c ledgerRemove) Run(ctx context.Context, w io.Writer) error {
 	return c.members(ctx, w, func(ctx context.Context, ledger caller) (*tombolav1.Members, error) {
+		if err := c.awaitCopies(ctx, ledger); err != nil {
+			return nil, err
+		}
 		return ledger.RemoveMember(ctx, &tombolav1.RemoveMemberRequest{Name: string(c.Name)})
 	})
+}
+
+// awaitCopies waits while another node may be fetching disputes from this one, which may be the last that has them.
+func (c ledgerRemove) awaitCopies(ctx context.Context, ledger caller) error {
+	list, err := ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
+	if err != nil {
+		return err
+	}
+	for {
+		members := askMembers(ctx, ledger, list.Members).Members
+		copier := slices.IndexFunc(members, func(m memberResult) bool { return m.Name != string(c.Name) && m.copyingDisputes })
+		if copier < 0 {
+			return nil
+		}
+		if !pace.Sleep(ctx, memberPoll) {
+			return fmt.Errorf("%s is still copying disputes that perhaps only %s has; run this again once `tombola ledger members` shows it as serving", members[copier].Name, c.Name)
+		}
+	}
 }
