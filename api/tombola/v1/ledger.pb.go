@@ -4052,7 +4052,9 @@ type RedoResponse struct {
 	// All that is owed, by "account NAME" or "operator NAME".
 	Debts map[string]uint64 `protobuf:"bytes,6,rep,name=debts,proto3" json:"debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By the name of each life since money format 5.
-	LastChanges   map[int64]*LastChange `protobuf:"bytes,7,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LastChanges map[int64]*LastChange `protobuf:"bytes,7,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The newest release that has been redone since the restore.
+	Release       *Change `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4118,6 +4120,13 @@ func (x *RedoResponse) GetDebts() map[string]uint64 {
 func (x *RedoResponse) GetLastChanges() map[int64]*LastChange {
 	if x != nil {
 		return x.LastChanges
+	}
+	return nil
+}
+
+func (x *RedoResponse) GetRelease() *Change {
+	if x != nil {
+		return x.Release
 	}
 	return nil
 }
@@ -5864,13 +5873,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vRedoRequest\x12*\n" +
 	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\x12,\n" +
 	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x85\x04\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xb3\x04\n" +
 	"\fRedoResponse\x12<\n" +
 	"\brefusals\x18\x03 \x03(\v2 .tombola.v1.RedoResponse.RefusalR\brefusals\x12&\n" +
 	"\x05lives\x18\x04 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x121\n" +
 	"\x15closed_before_unix_ms\x18\x05 \x01(\x03R\x12closedBeforeUnixMs\x129\n" +
 	"\x05debts\x18\x06 \x03(\v2#.tombola.v1.RedoResponse.DebtsEntryR\x05debts\x12L\n" +
-	"\flast_changes\x18\a \x03(\v2).tombola.v1.RedoResponse.LastChangesEntryR\vlastChanges\x1a5\n" +
+	"\flast_changes\x18\a \x03(\v2).tombola.v1.RedoResponse.LastChangesEntryR\vlastChanges\x12,\n" +
+	"\arelease\x18\b \x01(\v2\x12.tombola.v1.ChangeR\arelease\x1a5\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x1a8\n" +
@@ -6136,102 +6146,103 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	52,  // 74: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
 	76,  // 75: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
 	77,  // 76: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	78,  // 77: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	91,  // 78: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	93,  // 79: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	94,  // 80: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	80,  // 81: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	82,  // 82: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	86,  // 83: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	92,  // 84: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 85: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	88,  // 86: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	73,  // 87: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	94,  // 88: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	52,  // 89: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	55,  // 90: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	45,  // 91: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 92: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 93: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 94: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 95: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 96: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 97: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 98: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 99: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 100: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 101: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 102: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 103: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 104: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 105: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 106: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 107: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 108: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 109: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 110: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 111: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 112: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 113: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 114: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 115: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 116: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 117: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 118: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 119: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 120: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 121: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	91,  // 122: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	58,  // 123: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 124: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 125: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 126: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 127: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 128: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	56,  // 129: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	80,  // 130: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	80,  // 131: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	80,  // 132: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	80,  // 133: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	80,  // 134: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	80,  // 135: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 136: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	82,  // 137: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	82,  // 138: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 139: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	84,  // 140: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	84,  // 141: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 142: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	84,  // 143: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	85,  // 144: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	85,  // 145: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 146: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	95,  // 147: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	88,  // 148: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	88,  // 149: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 150: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 151: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 152: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 153: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 154: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 155: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 156: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 157: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	86,  // 158: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	86,  // 159: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	91,  // 160: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	59,  // 161: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 162: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 163: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 164: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 165: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 166: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	57,  // 167: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	130, // [130:168] is the sub-list for method output_type
-	92,  // [92:130] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	51,  // 77: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	78,  // 78: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	91,  // 79: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	93,  // 80: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	94,  // 81: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	80,  // 82: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	82,  // 83: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	86,  // 84: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	92,  // 85: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 86: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	88,  // 87: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	73,  // 88: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	94,  // 89: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	52,  // 90: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	55,  // 91: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	45,  // 92: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 93: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 94: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 95: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 96: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 97: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 98: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 99: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 100: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 101: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 102: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 103: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 104: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 105: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 106: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 107: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 108: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 109: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 110: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 111: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 112: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 113: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 114: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 115: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 116: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 117: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 118: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 119: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 120: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 121: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 122: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	91,  // 123: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	58,  // 124: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 125: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 126: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 127: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 128: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 129: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	56,  // 130: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	80,  // 131: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	80,  // 132: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	80,  // 133: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	80,  // 134: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	80,  // 135: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	80,  // 136: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 137: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	82,  // 138: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	82,  // 139: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 140: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	84,  // 141: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	84,  // 142: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 143: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	84,  // 144: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	85,  // 145: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	85,  // 146: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 147: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	95,  // 148: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	88,  // 149: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	88,  // 150: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 151: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 152: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 153: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 154: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 155: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 156: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 157: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 158: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	86,  // 159: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	86,  // 160: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	91,  // 161: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	59,  // 162: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 163: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 164: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 165: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 166: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 167: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	57,  // 168: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	131, // [131:169] is the sub-list for method output_type
+	93,  // [93:131] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -25,7 +24,7 @@ type Plan struct {
 	Changes []*pb.Change
 	// Missing describes those that neither the ledger nor any file has.
 	Missing []string
-	// Forked describes the changes that are not redone because the ledger once gave their serials out twice.
+	// Forked describes the changes that are not redone because the ledger once gave their serials out twice, and those that it should not have.
 	Forked []string
 	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
@@ -41,23 +40,35 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 	}
 	plan, wanted, closed := &Plan{Told: map[playlist.Told]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
 	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
+	var upgraded int64
+	var releases []*pb.Change
 	for _, path := range paths {
-		if err := scan(path, networkOf(network), plan.hear, forks.read); err != nil {
+		err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error {
+			if c.GetFollows().GetUpgrade() {
+				upgraded = max(upgraded, c.LifeUnixMs)
+			} else if money.IsRelease(c) {
+				releases = append(releases, c)
+			}
+			return forks.read(c)
+		})
+		if err != nil {
 			return nil, err
 		}
 	}
-	var upgraded int64
+	// An earlier release keeps no record of an upgrade that staff went back from.
+	wentBack := func(c *pb.Change) bool {
+		return c.LifeUnixMs != 0 && c.LifeUnixMs < upgraded && lives[c.LifeUnixMs] == nil
+	}
+	releases = slices.DeleteFunc(releases, func(c *pb.Change) bool { return wentBack(c) || forks.abandoned(c) })
+	past := pastOf(ledger, slices.MaxFunc(append(releases, ledger.Release), money.Order))
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
-			if c.GetFollows().GetUpgrade() {
-				upgraded = max(upgraded, c.LifeUnixMs)
-			}
 			switch id := idOf(c); {
 			case forks.abandoned(c), money.Has(lives[id.life], id.serial):
 				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
 					forked[why+": "+Line(c)] = true
 				}
-			case id.life < ledger.ClosedBeforeUnixMs:
+			case id.life < past.before && !money.Has(past.kept[id.life], id.serial), wentBack(c):
 				closed[id] = true
 			case wanted[id] == nil:
 				wanted[id] = c
@@ -70,19 +81,28 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 			return nil, err
 		}
 	}
-	for id, c := range wanted {
-		// An earlier release keeps no record of an upgrade that staff went back from.
-		if c.LifeUnixMs != 0 && id.life < upgraded && lives[id.life] == nil {
-			delete(wanted, id)
-			closed[id] = true
+	plan.Closed, plan.Forked = len(closed), slices.Sorted(maps.Keys(forked))
+	plan.Changes = slices.SortedFunc(maps.Values(wanted), money.Order)
+	plan.findMissing(ledger, lives, past)
+	plan.findSurplus(ledger, past)
+	return plan, nil
+}
+
+// A past is what the newest release kept of the lives before its own. People have gone on from there, and asked again for what it lacked.
+type past struct {
+	before int64
+	kept   map[int64]*pb.Life
+}
+
+// pastOf takes the newest release that any log has, or nil. One that the backup has closes its earlier lives altogether.
+func pastOf(ledger *pb.RedoResponse, release *pb.Change) past {
+	p := past{before: max(money.LifeOf(release), ledger.ClosedBeforeUnixMs), kept: map[int64]*pb.Life{}}
+	for _, life := range release.GetFollows().GetLives() {
+		if name := money.Name(life); name >= ledger.ClosedBeforeUnixMs {
+			p.kept[name] = life
 		}
 	}
-	plan.Closed, plan.Forked = len(closed), slices.Sorted(maps.Keys(forked))
-	plan.Changes = slices.SortedFunc(maps.Values(wanted), func(a, b *pb.Change) int {
-		return cmp.Or(cmp.Compare(money.LifeOf(a), money.LifeOf(b)), cmp.Compare(a.Serial, b.Serial))
-	})
-	plan.findMissing(ledger, lives)
-	return plan, nil
+	return p
 }
 
 // scan passes over the lines of another network, as when a trial has left its log in the same place.
@@ -120,8 +140,8 @@ func scan(path, network string, told func(playlist.Told), each func(*pb.Change) 
 }
 
 // findMissing looks for every change up to the last that the ledger, the files, or a later life in them has heard of.
-func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life) {
-	last, found := map[int64]uint64{}, map[int64][]uint64{}
+func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life, past past) {
+	last, found := map[int64]uint64{}, map[int64][]span{}
 	hear := func(lives []*pb.Life) {
 		for _, life := range lives {
 			last[money.Name(life)] = max(last[money.Name(life)], life.Changes)
@@ -130,31 +150,27 @@ func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life) {
 	hear(ledger.Lives)
 	for _, c := range p.Changes {
 		id := idOf(c)
-		last[id.life], found[id.life] = max(last[id.life], id.serial), append(found[id.life], id.serial)
+		last[id.life], found[id.life] = max(last[id.life], id.serial), append(found[id.life], span{id.serial, id.serial})
 		hear(c.GetFollows().GetLives())
 	}
 	for _, name := range slices.Sorted(maps.Keys(last)) {
-		if name < ledger.ClosedBeforeUnixMs {
-			continue
+		missing := without(without(gapsOf(lives[name]), found[name]), gapsOf(&pb.Life{Changes: last[name]}))
+		if name < past.before {
+			missing = without(missing, gapsOf(past.kept[name]))
 		}
-		serials := found[name]
-		for _, gap := range append(slices.Clip(lives[name].GetGaps()), &pb.Life_Gap{First: lives[name].GetChanges() + 1, Last: last[name]}) {
-			next := gap.First
-			for ; len(serials) > 0 && serials[0] <= gap.Last; next, serials = serials[0]+1, serials[1:] {
-				p.miss(name, next, serials[0]-1)
-			}
-			p.miss(name, next, gap.Last)
+		for _, s := range missing {
+			p.Missing = append(p.Missing, s.describe(name))
 		}
 	}
 }
 
-func (p *Plan) miss(life int64, first, last uint64) {
-	if first > last {
-		return
+// findSurplus lists what the ledger has and a later release went on without, which no redo can take out.
+func (p *Plan) findSurplus(ledger *pb.RedoResponse, past past) {
+	for _, life := range ledger.Lives {
+		if name := money.Name(life); name >= ledger.ClosedBeforeUnixMs && name < past.before {
+			for _, s := range without(gapsOf(past.kept[name]), gapsOf(life)) {
+				p.Forked = append(p.Forked, "the ledger has "+s.describe(name)+", but an earlier restore was released without them, so some may have been asked for twice")
+			}
+		}
 	}
-	since := "the ledger's first"
-	if life > 0 {
-		since = "those since " + time.UnixMilli(life).UTC().Format(time.RFC3339)
-	}
-	p.Missing = append(p.Missing, fmt.Sprintf("changes %d to %d of %s", first, last, since))
 }

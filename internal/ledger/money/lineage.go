@@ -21,6 +21,14 @@ func Name(life *pb.Life) int64 { return cmp.Or(life.GetBeganUnixMs(), life.GetRe
 // LifeOf returns the Name of the life that made a change.
 func LifeOf(c *pb.Change) int64 { return cmp.Or(c.GetLifeUnixMs(), c.GetRestoredUnixMs()) }
 
+// Order compares changes by when they were made. nil is before all.
+func Order(a, b *pb.Change) int {
+	return cmp.Or(cmp.Compare(LifeOf(a), LifeOf(b)), cmp.Compare(a.GetSerial(), b.GetSerial()))
+}
+
+// IsRelease reports whether a change says what a ledger had of its earlier lives when it was released. A life's first says what it began with.
+func IsRelease(c *pb.Change) bool { return c.GetFollows() != nil && c.Serial > 1 }
+
 // Has reports whether a ledger with this record of a life, which may be nil, has that life's change.
 func Has(life *pb.Life, serial uint64) bool {
 	_, lacks := gapOf(life, serial)
@@ -87,7 +95,7 @@ func (s *state) begin(life *pb.Life, upgrade bool) {
 	if Name(l.Present) > 0 || l.Present.Changes > 0 {
 		l.Earlier = append(l.Earlier, l.Present)
 	}
-	if l.Present = life; len(l.Earlier) > 0 || upgrade {
+	if l.Present = life; len(l.Earlier) > 0 || l.WithdrawalsHeld || upgrade {
 		s.logLineage(upgrade)
 	}
 }

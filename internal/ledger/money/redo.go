@@ -43,7 +43,7 @@ func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 	for scope, debt := range s.debtors {
 		reply.Debts[scope] = *debt
 	}
-	reply.Lives, reply.LastChanges = s.lives(), l.LastChanges
+	reply.Lives, reply.LastChanges, reply.Release = s.lives(), l.LastChanges, l.Release
 	return reply, nil
 }
 
@@ -83,6 +83,9 @@ func (s *state) redoOnce(c *pb.Change) error {
 func (s *state) redoChange(c *pb.Change) (err error) {
 	switch change := c.Change.(type) {
 	case *pb.Change_Follows:
+		if IsRelease(c) && Order(c, s.lineage.Release) > 0 {
+			s.lineage.Release = c
+		}
 	case *pb.Change_CreateAccount:
 		if r, a := change.CreateAccount, s.accounts[change.CreateAccount.Name]; a == nil || !bytes.Equal(a.Owner, r.Owner) {
 			_, err = s.createAccount(r)

@@ -136,6 +136,28 @@ func TestAReleaseClosesWhatWasNotRedone(t *testing.T) {
 	s.release()
 	s.recover(s.m.Snapshot())
 	require.False(t, s.channel("news").Deleted)
+	s.recover(backup)
+	require.False(t, s.channel("news").Deleted, "a backup from before that release")
+}
+
+func TestALogFromBeforeAReleaseRevivesNothingWhenItIsRedoneAlone(t *testing.T) {
+	s := newSaga(t)
+	s.createChannel("news", "first")
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Delete: true})
+	late, old := s.m.Snapshot(), s.files
+	s.newDisks(t)
+	s.recover(backup)
+
+	s.restore(backup)
+	require.Empty(t, s.redo(s.files...))
+	s.m = twinOf(t, s.m)
+	require.Empty(t, s.redo(old...))
+	require.False(t, s.channel("news").Deleted)
+	require.Equal(t, 1, s.plan(old...).Closed)
+
+	s.restore(late)
+	require.Len(t, s.plan(s.files...).Forked, 1, "this backup has the deletion, which no redo can take out")
 }
 
 func TestARedoMissesTheLifeThatALaterOneFollowed(t *testing.T) {

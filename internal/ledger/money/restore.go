@@ -46,7 +46,7 @@ func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawals
 	if paused && r.OnlyIfRedone && !l.Redone {
 		return nil, errNotRedone
 	}
-	l.WithdrawalsHeld, l.Redone, l.Stamps, l.PaidEarly = false, false, nil, nil
+	l.WithdrawalsHeld, l.Redone, l.Release, l.Stamps, l.PaidEarly = false, false, nil, nil, nil
 	if paused {
 		s.logLineage(false)
 		s.recallBooks()

@@ -357,6 +357,43 @@ func TestRestoresAndRedosLoseNothingAndPayNothingTwice(t *testing.T) {
 	}
 }
 
+// Staff release ledgers that lack some changes, and every log turns up later. Any backup of what has lived on must then give the same ledger.
+func TestARestoreLacksWhatAnEarlierReleaseWentOnWithout(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	for seed := range *sagas / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := &chronicle{saga: newSaga(t), dice: rand.New(rand.NewPCG(seed, 1))}
+			work := func() {
+				c.must(nil, &pb.BackupRequest{})
+				c.backups = append(c.backups, c.m.Snapshot())
+				for range 40 {
+					c.work()
+				}
+			}
+			for range 1 + c.dice.IntN(3) {
+				work()
+				c.backups = c.backups[:1+c.dice.IntN(len(c.backups))]
+				c.restore(c.backups[len(c.backups)-1])
+				changes := c.plan(c.files...).Changes
+				from := c.dice.IntN(len(changes) + 1) // The log has a hole, or is cut short.
+				to := min(from+pick(c.dice, 1, 5, len(changes)), len(changes))
+				for some := range slices.Chunk(slices.Delete(changes, from, to), money.MaxRedone) {
+					c.redoSome(some...)
+				}
+				c.release()
+			}
+			work()
+			want := confirmed(t, c.m, true)
+			c.restore(pick(c.dice, c.backups...))
+			for range 2 {
+				require.Empty(t, c.redo(c.files...))
+				require.Equal(t, want, confirmed(t, c.m, true))
+			}
+		})
+	}
+}
+
 func twinOf(t require.TestingT, m *money.Machine) *money.Machine {
 	twin := money.New()
 	require.NoError(t, twin.Restore(m.Snapshot()))

@@ -1211,7 +1211,9 @@ type Lineage struct {
 	BackedUpDraws uint64                   `protobuf:"varint,9,opt,name=backed_up_draws,json=backedUpDraws,proto3" json:"backed_up_draws,omitempty"`
 	LastChanges   map[int64]*v1.LastChange `protobuf:"bytes,10,rep,name=last_changes,json=lastChanges,proto3" json:"last_changes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// While withdrawals are held: the newest redo has run to its end.
-	Redone        bool `protobuf:"varint,11,opt,name=redone,proto3" json:"redone,omitempty"`
+	Redone bool `protobuf:"varint,11,opt,name=redone,proto3" json:"redone,omitempty"`
+	// While withdrawals are held: the newest release that has been redone.
+	Release       *v1.Change `protobuf:"bytes,12,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1323,13 @@ func (x *Lineage) GetRedone() bool {
 		return x.Redone
 	}
 	return false
+}
+
+func (x *Lineage) GetRelease() *v1.Change {
+	if x != nil {
+		return x.Release
+	}
+	return nil
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -2164,7 +2173,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"forgetting\x12\x1d\n" +
 	"\n" +
 	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
-	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xfe\x05\n" +
+	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2178,7 +2187,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x0fbacked_up_draws\x18\t \x01(\x04R\rbackedUpDraws\x12M\n" +
 	"\flast_changes\x18\n" +
 	" \x03(\v2*.tombola.money.v1.Lineage.LastChangesEntryR\vlastChanges\x12\x16\n" +
-	"\x06redone\x18\v \x01(\bR\x06redone\x1aA\n" +
+	"\x06redone\x18\v \x01(\bR\x06redone\x12,\n" +
+	"\arelease\x18\f \x01(\v2\x12.tombola.v1.ChangeR\arelease\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
@@ -2298,15 +2308,16 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.LodgeRequest)(nil),              // 48: tombola.v1.LodgeRequest
 	(*v1.Stub)(nil),                      // 49: tombola.v1.Stub
 	(*v1.Life)(nil),                      // 50: tombola.v1.Life
-	(v1.Worker_Standing)(0),              // 51: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 52: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 53: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 54: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 55: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 56: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 57: tombola.v1.Day
-	(*v1.Book)(nil),                      // 58: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 59: tombola.v1.LastChange
+	(*v1.Change)(nil),                    // 51: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 52: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 53: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 54: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 55: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 56: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 57: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 58: tombola.v1.Day
+	(*v1.Book)(nil),                      // 59: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 60: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2362,26 +2373,27 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	18, // 50: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
 	15, // 51: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
 	19, // 52: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	20, // 53: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	51, // 54: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	52, // 55: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 56: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	53, // 57: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	54, // 58: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	55, // 59: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 60: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	56, // 61: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	57, // 62: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 63: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	58, // 64: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 65: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	59, // 66: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 67: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	51, // 53: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	20, // 54: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	52, // 55: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	53, // 56: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 57: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	54, // 58: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	55, // 59: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	56, // 60: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 61: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	57, // 62: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	58, // 63: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 64: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	59, // 65: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 66: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	60, // 67: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 68: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
