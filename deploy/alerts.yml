@@ -54,6 +54,11 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has not caught up. It waits for peers that are down."}
+      - alert: TombolaLedgerNodeNotServing
+        expr: min by (instance) (tombola_replica_serving) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} runs but does not serve. Its disk may have hung, or it reaches no leader. `tombola status` says which."}
       - alert: TombolaLedgerDiskSlow
         expr: histogram_quantile(0.99, rate(tombola_replica_sync_seconds_bucket[5m])) > 0.064
         for: 10m

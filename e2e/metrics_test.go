@@ -41,4 +41,7 @@ func TestDocsAndAlertsNameOnlyMetricsThatExist(t *testing.T) {
 		}
 	}
 	require.Greater(t, found, 20)
+	rules, err := os.ReadFile("../deploy/alerts.yml")
+	require.NoError(t, err)
+	require.Contains(t, string(rules), "(tombola_replica_serving) == 0", "no other metric shows a follower whose disk has hung")
 }
