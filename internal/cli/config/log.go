@@ -3,8 +3,9 @@ package config
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"strings"
+
+	"github.com/tombola-live/tombola/internal/process/spool"
 )
 
 // Log says how a node logs. Logs go to standard error.
@@ -13,7 +14,7 @@ type Log struct {
 	Format string `yaml:"format"`
 }
 
-// Install makes this the default logger.
+// Install makes this the default logger. Flush spool.Stderr before the process ends.
 func (l Log) Install() error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(l.Level)); err != nil {
@@ -22,9 +23,9 @@ func (l Log) Install() error {
 	options := &slog.HandlerOptions{Level: level}
 	switch strings.ToLower(l.Format) {
 	case "text":
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewTextHandler(spool.Stderr, options)))
 	case "json":
-		slog.SetDefault(slog.New(slog.NewJSONHandler(os.Stderr, options)))
+		slog.SetDefault(slog.New(slog.NewJSONHandler(spool.Stderr, options)))
 	default:
 		return fmt.Errorf("log.format is %q; want text or json", l.Format)
 	}

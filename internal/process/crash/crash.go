@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/process/spool"
 )
 
 // ExitCode is the one that the Go runtime uses for a panic.
@@ -22,7 +24,8 @@ const ExitCode = 2
 var ErrParser = errors.New("it could not be read")
 
 func exit(report string) {
-	fmt.Fprintln(os.Stderr, "panic:", report)
+	fmt.Fprintln(spool.Stderr, "panic:", report)
+	spool.Stderr.Flush()
 	os.Exit(ExitCode)
 }
 
