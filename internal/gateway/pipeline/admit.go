@@ -29,6 +29,11 @@ func (p *Pipeline) ranked(c *registry.Channel) admission.Channel {
 
 // seat keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
 func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
+	defer func() {
+		if refusal == nil && err == nil {
+			p.Registry.KeepOnAir(c.Certificate.Name)
+		}
+	}()
 	known, refusal := p.Admission.Check(time.Now(), p.ranked(c))
 	if known {
 		return refusal, nil

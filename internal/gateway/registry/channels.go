@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
@@ -14,29 +15,35 @@ const (
 	channelBytes = 2 << 10
 	// These keep the names in one read within what the ledger takes in a call.
 	mostSending, mostAsked = 32 << 10, 16 << 10
+	// A sender shows its key with each segment, so one that has not for this long has gone.
+	goneAfter = 20 * time.Second
 )
 
 // A shelf has every channel of the network for as long as they fit. Past that it drops the idle ones that it has had longest,
 // and asks the ledger for a channel when somebody wants it.
 type shelf struct {
 	most int
-	// sending gives out the places that are never dropped. When they run out, the account that has the most loses one.
-	sending *connlimit.Limiter
+	// slots shares out the places of senders, which are never dropped. When they run out, a sender that has gone loses its own.
+	// If none has, the account with the most loses one, and those on air are spared.
+	slots   *connlimit.Limiter
+	senders int
 
-	mu      sync.RWMutex
-	held    map[string]*heldChannel
-	idle    list.List // of *heldChannel, oldest first
-	wanted  map[string]*want
-	partial bool
+	mu            sync.RWMutex
+	held          map[string]*heldChannel
+	idle, sending list.List // of *heldChannel, oldest first
+	wanted        map[string]*want
+	partial       bool
 	// dropped waits for the next Update.
 	dropped []string
 }
 
-// A heldChannel has either a place among the idle or a slot among the sending.
+// A heldChannel has a place among the sending if it has a slot, and otherwise among the idle.
 type heldChannel struct {
 	*Channel
 	place *list.Element
 	slot  *connlimit.Slot
+	// shown is when its key last was, and admitted when it last had a seat.
+	shown, admitted time.Time
 }
 
 // A want counts the callers that look for one name. Once it is answered, the shelf has that channel if the ledger does.
@@ -47,7 +54,8 @@ type want struct {
 
 func newShelf(bytes int) *shelf {
 	most := bytes / channelBytes
-	return &shelf{most: most, sending: connlimit.New("channels", min(most/2, mostSending)), held: map[string]*heldChannel{}, wanted: map[string]*want{}}
+	senders := min(most/2, mostSending)
+	return &shelf{most: most, senders: senders, slots: connlimit.New("channels", senders), held: map[string]*heldChannel{}, wanted: map[string]*want{}}
 }
 
 // Want has the next read bring a channel, and keeps it until done is called. It does not wait: Refresh does.
@@ -92,20 +100,41 @@ func (d *Registry) MayExist(ctx context.Context, name string) bool {
 }
 
 // Keep says that a sender has just shown a channel's key. Neither viewers nor other channels' changes can then push it out.
-func (d *Registry) Keep(name string) {
-	s := d.channels
+func (d *Registry) Keep(name string) { d.channels.keep(name, false) }
+
+// KeepOnAir says that a channel's broadcast or segment has just been admitted. Senders that only show their keys cannot then push it out either.
+func (d *Registry) KeepOnAir(name string) { d.channels.keep(name, true) }
+
+func (s *shelf) keep(name string, admitted bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if h := s.held[name]; h != nil {
-		s.unplace(h)
-		// Only this call evicts, so the lock is held.
-		h.slot = s.sending.Acquire(h.Account, func() { h.slot, h.place = nil, s.idle.PushBack(h) })
+	h := s.held[name]
+	if h == nil {
+		return
 	}
+	if h.shown = time.Now(); admitted {
+		h.admitted = h.shown
+	}
+	if s.unplace(h); s.sending.Len() == s.senders {
+		if oldest := s.sending.Front().Value.(*heldChannel); time.Since(oldest.shown) > goneAfter {
+			s.makeIdle(oldest)
+		}
+	}
+	h.slot = s.slots.Acquire(h.Account, func() { s.makeIdle(h) }) // Only this call evicts, so the lock is held.
+	if h.place = s.sending.PushBack(h); time.Since(h.admitted) <= goneAfter {
+		h.slot.Trust(h.Account)
+	}
+}
+
+func (s *shelf) makeIdle(h *heldChannel) {
+	s.unplace(h)
+	h.place = s.idle.PushBack(h)
 }
 
 func (s *shelf) unplace(h *heldChannel) {
 	if h.slot != nil {
 		h.slot.Release()
+		s.sending.Remove(h.place)
 	} else {
 		s.idle.Remove(h.place)
 	}

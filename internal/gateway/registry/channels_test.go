@@ -15,7 +15,6 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -83,6 +82,12 @@ func (c *crowded) send(name string) {
 	c.sync()
 	c.Keep(name)
 	require.NotNil(c.t, c.Channel(name))
+}
+
+func (c *crowded) sendAsNewAccount(name string) {
+	c.apply(&moneyv1.Command{Change: &moneyv1.Command_CreateAccount{CreateAccount: &v1.CreateAccountRequest{Name: name, Owner: c.random()}}})
+	c.create(name, name)
+	c.send(name)
 }
 
 func TestARegistryThatHasNoRoomForAllChannelsNeverAnswersWrongly(t *testing.T) {
@@ -168,17 +173,10 @@ func TestAChannelThatCouldNotBeAskedForIsNotDenied(t *testing.T) {
 }
 
 func TestSendersThatHaveGoneKeepNoPlaceFromThoseOnAir(t *testing.T) {
-	const symptom = "a channel on air was dropped"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(t)
 		for i := range places / 2 {
-			past := fmt.Sprint("past", i)
-			c.apply(&moneyv1.Command{Change: &moneyv1.Command_CreateAccount{CreateAccount: &v1.CreateAccountRequest{Name: past, Owner: c.random()}}})
-			c.create(past, past)
-			c.send(past)
+			c.sendAsNewAccount(fmt.Sprint("past", i))
 		}
 		time.Sleep(time.Hour)
 		onAir := []string{"a", "b", "c", "d"}
@@ -191,7 +189,39 @@ func TestSendersThatHaveGoneKeepNoPlaceFromThoseOnAir(t *testing.T) {
 			c.sync()
 		}
 		for _, name := range onAir {
-			require.NotNil(t, c.Channel(name), symptom)
+			require.NotNil(t, c.Channel(name), "a channel on air was dropped")
 		}
 	})
+}
+
+// A channel that is dropped loses what the gateway has counted against its cap on bitrate, and a change of its key goes unnoticed.
+func TestSendersThatOnlyShowTheirKeysPushNoChannelOnAirOut(t *testing.T) {
+	for name, show := range map[string]func(*crowded, string){
+		"of other accounts":  (*crowded).sendAsNewAccount,
+		"of its own account": func(c *crowded, name string) { c.create(name, "acme"); c.send(name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, onAir := newCrowded(t), []string{"a", "b"}
+				for _, name := range onAir {
+					c.create(name, "acme")
+					c.send(name)
+				}
+				for segment := range 10 {
+					for _, name := range onAir {
+						c.KeepOnAir(name)
+						c.Keep(name)
+					}
+					for i := range 2 * places {
+						show(c, fmt.Sprint("c", segment, "-", i))
+					}
+					time.Sleep(2 * time.Second)
+				}
+				for _, name := range onAir {
+					c.update(&v1.UpdateChannelRequest{Name: name, StreamKeyHash: c.random()})
+				}
+				require.ElementsMatch(t, onAir, c.sync().Rotated)
+			})
+		})
+	}
 }

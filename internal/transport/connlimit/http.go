@@ -73,10 +73,10 @@ func Finish(w http.ResponseWriter, r *http.Request) {
 // It does nothing if ctx is not that of a request under BoundRequests.
 func Trust(ctx context.Context, name string) {
 	if c, ok := ctx.Value(connKey{}).(*limitedConn); ok {
-		c.slot.trust(name)
+		c.slot.Trust(name)
 		c.slot.limiter.vouch(c.origin)
 	}
 	if slot, ok := ctx.Value(streamKey{}).(*Slot); ok {
-		slot.trust(name)
+		slot.Trust(name)
 	}
 }

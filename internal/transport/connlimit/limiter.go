@@ -130,8 +130,8 @@ func (s *Slot) take(from *pool, origin string) {
 	s.count(s.weight)
 }
 
-// trust counts the slot under a name that its holder has proved, in place of its origin.
-func (s *Slot) trust(name string) {
+// Trust counts the slot under a name that its holder has proved, in place of its origin.
+func (s *Slot) Trust(name string) {
 	r := s.limiter
 	r.mu.Lock()
 	defer r.mu.Unlock()
