@@ -40,9 +40,38 @@ In the lab's `crowd`, one run each, no segment was incomplete, and the crowd loa
 
 Giving handshakes all of the CPU was not tried: anybody who dialled could then stop a popular channel. Nor was telling callers apart by their hellos, since viewers of all channels use the same browsers.
 
+## A third try
+
+With RSA, the crowd's first handshakes take 10 s of the core, and fetches are quick once it has settled. So I tried to shorten that time, with one run each on a busy machine.
+
+| | Of 100 fetches, no answer in 2 s | The crowd's segments in 30 s |
+|---|---|---|
+| As it is | 32; 41 | 2,626; 2,552 |
+| Handshakes get 15/16 of the CPU, and not 3/4 | 31 | 596 |
+| Refusals come after 0.8 s, so that there are fewer, and go before all other answers | 23 | 2,076 |
+| As it is, with half the crowd | 6 | 13,859 |
+
+The first change only starves those who are in. The second is within the spread of earlier runs, and fits only viewers who wait 2 s. Neither was kept.
+
 ## What no design avoids
 
-Before its handshake a connection shows only its address and the gateway's own name. 7,000 RSA handshakes take 10 s of one core. In that time nothing tells another channel's viewer from the crowd, so it has the crowd's odds.
+The claim is that no gateway can promise one viewer an answer within 2 s, whatever crowd comes with it.
+
+1. A request is sent only after the gateway has signed the handshake. Until then a new viewer has shown its address and its hello. The hello names the gateway, and not the channel.
+2. So take 7,000 new viewers who dial within the same moment, with the same browser. One of them wants another channel. Up to its signature, the gateway has seen the same bytes whichever one that is, so it signs in the same order.
+3. One core signs under 2,000 times in 2 s with RSA, at a millisecond each, if it does nothing else. At least 5,000 are not among those, and the other channel's viewer may be any of them.
+
+Nothing in that depends on the queue. More cores or an ECDSA key change the size of the crowd that it takes, and ECDSA is enough for this one. These do not get round it:
+
+| Idea | Why not |
+|---|---|
+| Addresses | They sort out whoever dials again, and are used for that. They say nothing of a first visit |
+| Resumed sessions | They need no signature, and are on. A new viewer has none |
+| A puzzle or a retry in the hello | Both viewers pass it alike |
+| A host name or a port for each channel | That would do, but changes every URL and certificate. A cache in front does the same for less, and the manual asks for one |
+
+What can be promised is time: a viewer that waits or dials again gets in, and is then not held up by the crowd. In these runs no fetch took over 3.4 s.
+One that waits can still be closed, if more wait than the 4,096 that are held.
 
 ## Tests
 

@@ -34,7 +34,8 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 	if ports.https != nil {
 		lobby = min(mostWaiting, files.Cur/6)
 	}
-	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, files.Cur-lobby))
+	slots := connectionLimit(g.config.MemoryMB, files.Cur-lobby)
+	limiter := connlimit.New("http", slots)
 	serve := func(l net.Listener, secure bool) *http.Server {
 		server := &http.Server{
 			Handler:           handler,
@@ -42,8 +43,10 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 			IdleTimeout:       time.Minute,
 			MaxHeaderBytes:    16 << 10,
 			ErrorLog:          crash.ServerLog(),
-			ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return g.readers.Connected(ctx, secure) },
-			Protocols:         new(http.Protocols),
+			ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+				return g.readers.Connected(ctx, conn.RemoteAddr(), secure)
+			},
+			Protocols: new(http.Protocols),
 			HTTP2: &http.HTTP2Config{
 				// Each blocking reload holds a stream.
 				MaxConcurrentStreams: 1000,
@@ -59,7 +62,7 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil)), false)
+	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil), slots), false)
 	if ports.https == nil {
 		return func() { _ = plain.Close() }
 	}

@@ -2,62 +2,135 @@ package readers
 
 import (
 	"bytes"
-	"fmt"
 	"net"
+	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// headBytes holds a usual request whole. What is left unread would reset the connection under its refusal.
-const headBytes = 2 << 10
-
-var busyAnswer = fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nAccess-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n"+
-	"Cache-Control: no-store\r\nRetry-After: 1\r\nConnection: close\r\nContent-Type: text/plain; charset=utf-8\r\nContent-Length: %d\r\n\r\n%v\n",
-	len(errBusy.Error())+1, errBusy)
+const (
+	// headBytes holds a request's path as far as its channel.
+	headBytes = 256
+	// lookEvery spaces the looks at the first of those who are held.
+	lookEvery = 10 * time.Millisecond
+)
 
 // Listener accepts only a batch of connections in each round. The rest wait in the kernel, first in, first out, whatever they are for.
-// To keep that queue short, newcomers to a crowded channel are turned away before they cost what net/http spends on a connection.
-// Only plain HTTP/1 shows its channel so early.
-func (q *Queue) Listener(l net.Listener) net.Listener { return &listener{Listener: l, queue: q} }
+// To keep that queue short, up to most newcomers to crowded channels are held aside before they cost what net/http spends on a connection.
+// They go on when there is room, or once they have proved patient. Only plain HTTP/1 shows its channel so early.
+func (q *Queue) Listener(l net.Listener, most int) net.Listener {
+	d := &door{Listener: l, queue: q, held: make(chan newcomer, most), in: make(chan net.Conn), closed: make(chan struct{})}
+	d.close = sync.OnceFunc(func() { close(d.closed) })
+	go d.sort()
+	go d.release()
+	return d
+}
 
-type listener struct {
+type door struct {
 	net.Listener
 	queue *Queue
 	head  [headBytes]byte
+	held  chan newcomer
+	in    chan net.Conn
+
+	close  func()
+	closed chan struct{}
 }
 
-func (l *listener) Accept() (net.Conn, error) {
-	for cost := connectionCost; ; cost = doorCost {
-		l.queue.accept(cost)
-		conn, err := l.Listener.Accept()
-		if err != nil || !l.queue.crowded(l.channelOf(conn)) {
-			return conn, err
+type newcomer struct {
+	net.Conn
+	channel string
+	since   time.Time
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.in:
+		return conn, nil
+	case <-d.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (d *door) Close() error {
+	d.close()
+	return d.Listener.Close()
+}
+
+// sort ends at the listener's first error, which means that it is closed.
+func (d *door) sort() {
+	defer close(d.held)
+	defer d.close()
+	for cost := connectionCost; ; {
+		d.queue.accept(cost)
+		conn, err := d.Listener.Accept()
+		if err != nil {
+			return
 		}
-		shed.Inc()
-		time.AfterFunc(crowdHold, func() { turnAway(conn) })
+		if channel := d.channelOf(conn); len(d.held) < cap(d.held) && d.queue.crowded(channel, closedAfter) {
+			waiting.Inc()
+			d.held <- newcomer{conn, channel, time.Now()}
+			cost = doorCost
+		} else {
+			d.letIn(conn)
+			cost = connectionCost
+		}
+	}
+}
+
+// release keeps the order in which they came. Most of a crowd that does not fit hangs up here, which costs least.
+func (d *door) release() {
+	for n := range d.held {
+		for time.Since(n.since) < patient && d.queue.crowded(n.channel, 0) && !hasLeft(n.Conn) {
+			time.Sleep(lookEvery)
+		}
+		if waiting.Dec(); hasLeft(n.Conn) {
+			shed.Inc()
+			_ = n.Close()
+		} else {
+			d.queue.accept(connectionCost)
+			d.letIn(n.Conn)
+		}
+	}
+}
+
+func (d *door) letIn(conn net.Conn) {
+	select {
+	case d.in <- conn:
+	case <-d.closed:
+		_ = conn.Close()
 	}
 }
 
 // channelOf looks at a viewer's request, if that has come, and leaves it to be read.
-func (l *listener) channelOf(conn net.Conn) []byte {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return nil
-	}
+func (d *door) channelOf(conn net.Conn) string {
 	n := 0
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), l.head[:], syscall.MSG_PEEK) })
-	}
-	path, viewer := bytes.CutPrefix(l.head[:max(n, 0)], []byte("GET /hls/"))
+	withSocket(conn, func(fd int) { n, _, _ = syscall.Recvfrom(fd, d.head[:], syscall.MSG_PEEK) })
+	path, viewer := bytes.CutPrefix(d.head[:max(n, 0)], []byte("GET /hls/"))
 	if channel, _, whole := bytes.Cut(path, []byte("/")); viewer && whole {
-		return channel
+		return string(channel)
 	}
-	return nil
+	return ""
 }
 
-// turnAway cannot block, since the request has come and nothing has been sent. It fails only if the viewer has left.
-func turnAway(conn net.Conn) {
-	_, _ = conn.Read(make([]byte, headBytes))
-	_, _ = conn.Write(busyAnswer)
-	_ = conn.Close()
+// hasLeft reports whether either end has closed a connection that nothing reads yet.
+func hasLeft(conn net.Conn) bool {
+	polled := []unix.PollFd{{Events: pollHungUp}}
+	open := withSocket(conn, func(fd int) {
+		polled[0].Fd = int32(fd)
+		_, _ = unix.Poll(polled, 0) // If it fails, the first read finds out.
+	})
+	return !open || polled[0].Revents != 0
+}
+
+// withSocket calls use with the connection's socket, if it has one that is open.
+func withSocket(conn net.Conn, use func(fd int)) (open bool) {
+	socket, ok := conn.(syscall.Conn)
+	if !ok {
+		return true
+	}
+	raw, err := socket.SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) { use(int(fd)) }) == nil
 }

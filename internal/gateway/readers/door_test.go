@@ -1,32 +1,20 @@
 package readers
 
 import (
-	"bufio"
+	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// A backlog stands for the kernel's queue. Its connections' requests have all come.
-type backlog struct {
-	net.Listener
-	conns []net.Conn
-}
-
-func (b *backlog) Accept() (conn net.Conn, err error) {
-	conn, b.conns = b.conns[0], b.conns[1:]
-	return conn, nil
-}
-
-func (b *backlog) dial(t *testing.T, request string) net.Conn {
+// dialled returns the ends of a connection whose request has come.
+func dialled(t *testing.T, request string) (client net.Conn, server socket) {
 	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
 	require.NoError(t, err)
 	var ends [2]net.Conn
@@ -39,8 +27,7 @@ func (b *backlog) dial(t *testing.T, request string) net.Conn {
 	}
 	_, err = io.WriteString(ends[0], request)
 	require.NoError(t, err)
-	b.conns = append(b.conns, ends[1])
-	return ends[0]
+	return ends[0], socket{ends[1].(*net.UnixConn)}
 }
 
 func laneOf(segments int, since time.Time) *lane {
@@ -51,51 +38,88 @@ func laneOf(segments int, since time.Time) *lane {
 	return l
 }
 
+func impatientLaneOf(segments int, since time.Time) *lane {
+	l := laneOf(segments, since)
+	for _, t := range l.byArrival {
+		t.refusable, l.refusable = true, append(l.refusable, t)
+	}
+	return l
+}
+
 func TestOnlyACrowdIsRefusedEarly(t *testing.T) {
 	now := time.Now()
-	_, refusal := laneOf(crowd, now.Add(-2*crowdHold)).next(now)
+	_, refusal := impatientLaneOf(crowd, now.Add(-2*refuseAfter)).next(now)
 	require.ErrorIs(t, refusal, errBusy)
-	_, refusal = laneOf(crowd-1, now.Add(-2*crowdHold)).next(now)
+	_, refusal = impatientLaneOf(crowd-1, now.Add(-2*refuseAfter)).next(now)
 	require.NoError(t, refusal)
 }
 
-func TestACrowdsNewcomersAreTurnedAwayAheadOfEverybodyElse(t *testing.T) {
-	q, kernel := New(), &backlog{}
+const restOfHead = " HTTP/1.1\r\nHost: gateway\r\n\r\n"
+
+// doorOf has all the CPU that it wants, and a crowd for the channel "final". dial returns once the door has sorted a request.
+func doorOf(t *testing.T, most int) (q *Queue, dial func(request string) (client net.Conn), accept func() (request string)) {
+	q, kernel := New(), arrivals{conns: make(chan net.Conn, 100)}
+	t.Cleanup(func() { close(kernel.conns) })
 	q.acceptCredit = time.Hour
 	long, never := time.Now().Add(-2*closedAfter), time.Now().Add(time.Hour)
 	q.lanes = map[string]*lane{"final": laneOf(crowd, long), "": laneOf(crowd, long), "news": laneOf(crowd, never), "quiet": laneOf(crowd-1, long)}
-	const rest = " HTTP/1.1\r\nHost: gateway\r\n\r\n"
-	others := []string{
-		"GET /hls/news/720p.m3u8" + rest, "GET /hls/quiet/720p.m3u8" + rest, "GET /hls/finals/720p.m3u8" + rest,
-		"POST /live/final" + rest, "GET /hls/final", "PRI * HTTP/2.0\r\n", "",
+	l := q.Listener(kernel, most)
+	dial = func(request string) net.Conn {
+		client, server := dialled(t, request)
+		kernel.conns <- server
+		synctest.Wait()
+		return client
 	}
-	var newcomers []net.Conn
-	for _, request := range others {
-		newcomers = append(newcomers, kernel.dial(t, "GET /hls/final/720p.m3u8"+rest))
-		require.NoError(t, kernel.dial(t, request).Close())
-	}
-	l := q.Listener(kernel)
-	for _, request := range others {
+	return q, dial, func() string {
 		conn, err := l.Accept()
 		require.NoError(t, err)
 		got := make([]byte, headBytes)
 		n, _ := conn.Read(got)
-		require.Equal(t, request, string(got[:n]))
-	}
-	for _, conn := range newcomers {
-		answer, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		require.NoError(t, err)
-		text, err := io.ReadAll(answer.Body)
-		require.NoError(t, err)
-		require.NoError(t, answer.Body.Close())
-		require.Equal(t, []any{http.StatusServiceUnavailable, "no-store", "*", errBusy.Error() + "\n"},
-			[]any{answer.StatusCode, answer.Header.Get("Cache-Control"), answer.Header.Get("Access-Control-Allow-Origin"), string(text)})
+		return string(got[:n])
 	}
 }
 
-func TestNoNewcomerIsTurnedAwayFromACrowdWhoseAnswersAreAllSmall(t *testing.T) {
-	q, long := New(), time.Now().Add(-2*holdFor)
-	l := laneOf(2, long)
+func TestACrowdsNewcomersWaitBehindEverybodyElseAndAreThenServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, dial, accept := doorOf(t, 100)
+		others := []string{
+			"GET /hls/news/720p.m3u8" + restOfHead, "GET /hls/quiet/720p.m3u8" + restOfHead, "GET /hls/finals/720p.m3u8" + restOfHead,
+			"POST /live/final" + restOfHead, "GET /hls/final", "PRI * HTTP/2.0\r\n", "",
+		}
+		began, newcomer := time.Now(), func(i int) string { return fmt.Sprint("GET /hls/final/", i, restOfHead) }
+		for i, request := range others {
+			require.NoError(t, dial("GET /hls/final/gone"+restOfHead).Close())
+			dial(newcomer(i))
+			require.NoError(t, dial(request).Close())
+			require.Equal(t, request, accept())
+		}
+		require.Zero(t, time.Since(began))
+		for i := range others {
+			require.Equal(t, newcomer(i), accept())
+		}
+		require.Equal(t, patient, time.Since(began))
+	})
+}
+
+func TestANewcomerIsHeldAsideOnlyWhileItsChannelHasACrowdAndThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, dial, accept := doorOf(t, 1)
+		began, requests := time.Now(), []string{"GET /hls/final/0", "GET /hls/final/1", "GET /hls/final/2"}
+		for _, request := range requests {
+			dial(request)
+		}
+		require.Equal(t, requests[2], accept())
+		q.mu.Lock()
+		delete(q.lanes, "final")
+		q.mu.Unlock()
+		require.Equal(t, requests[:2], []string{accept(), accept()})
+		require.Equal(t, lookEvery, time.Since(began))
+	})
+}
+
+func TestNoNewcomerIsHeldAsideFromACrowdWhoseAnswersAreAllSmall(t *testing.T) {
+	q, long := New(), time.Now().Add(-2*hangsUpAfter)
+	l := impatientLaneOf(2, long)
 	for i := range uint64(crowd) {
 		l.add(&turn{number: 2 + i, cost: requestCost, since: long})
 	}
@@ -103,18 +127,15 @@ func TestNoNewcomerIsTurnedAwayFromACrowdWhoseAnswersAreAllSmall(t *testing.T) {
 	refused, refusal := l.next(time.Now())
 	require.ErrorIs(t, refusal, errBusy)
 	l.remove(refused)
-	require.True(t, q.crowded([]byte("final")))
+	require.True(t, q.crowded("final", closedAfter))
 	l.remove(l.byArrival[0])
-	require.False(t, q.crowded([]byte("final")))
+	require.False(t, q.crowded("final", closedAfter))
 }
 
-// See journal/fetches-fail-in-a-starved-restart.md.
 func TestALargeListedSegmentIsServedThoughItsViewersWaitForCPU(t *testing.T) {
-	const symptom = "a listed segment got 503"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	now := time.Now()
-	_, refusal := laneOf(crowd, now.Add(-2*crowdHold)).next(now)
-	require.NoError(t, refusal, symptom)
+	for _, waited := range []time.Duration{2 * refuseAfter, time.Minute} {
+		_, refusal := laneOf(crowd, now.Add(-waited)).next(now)
+		require.NoError(t, refusal, "a listed segment got 503")
+	}
 }

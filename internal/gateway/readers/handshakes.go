@@ -8,10 +8,7 @@ import (
 	"math"
 	"net"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
@@ -21,8 +18,6 @@ const (
 	dearer = 4
 	// Each caller that gives up earns the newest this many handshakes, and all of them at most a few seconds' worth.
 	hurryEach, mostHurry = 8, 2000
-	// A caller that is still there after patient has outwaited any player.
-	patient = 3 * time.Second
 )
 
 // SecureListener is Listener for connections that will speak TLS, which hides their channel until the handshake is paid for.
@@ -138,16 +133,8 @@ func (s *lobby) Accept() (net.Conn, error) {
 
 func (s *lobby) loseIfLeft(place *list.Element) (left bool) {
 	w := place.Value.(*waiter)
-	if socket, ok := w.Conn.(syscall.Conn); ok && time.Since(w.since) > closedAfter {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				polled := []unix.PollFd{{Fd: int32(fd), Events: pollHungUp}}
-				_, _ = unix.Poll(polled, 0) // If it fails, the handshake finds out.
-				left = polled[0].Revents != 0
-			})
-		}
-	}
-	if left {
+	if left = time.Since(w.since) > closedAfter && hasLeft(w.Conn); left {
+		s.queue.impatient.note(w.origin)
 		s.lose(place)
 	}
 	return left

@@ -104,9 +104,9 @@ func TestACallerThatOutwaitsACrowdIsServedAndNoneThatHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dial, accept := lobbyOf(t, 1000, nobody)
 		for range 20 {
-			sockets := new(backlog)
-			require.NoError(t, sockets.dial(t, "hello").Close())
-			dial(socket{sockets.conns[0].(*net.UnixConn)})
+			client, server := dialled(t, "hello")
+			require.NoError(t, client.Close())
+			dial(server)
 		}
 		uploader := new(caller)
 		dial(uploader)
@@ -153,7 +153,7 @@ func TestAHandshakeWithALargeRSAKeyTakesMoreOfABatch(t *testing.T) {
 
 func TestACrowdThatIsAboutToHangUpIsRefusedBeforeAnyIsServed(t *testing.T) {
 	now := time.Now()
-	l := laneOf(2*crowd, now.Add(-2*holdFor))
+	l := impatientLaneOf(2*crowd, now.Add(-2*hangsUpAfter))
 	l.ageLead = 0
 	for len(l.byArrival) >= crowd {
 		turn, refusal := l.next(now)
@@ -215,7 +215,7 @@ func TestAViewerOfAnotherChannelGetsInThoughItComesAmongACrowd(t *testing.T) {
 
 func TestAnAnswerThatCostsSeveralBatchesIsPaidForBeforeTheNext(t *testing.T) {
 	q := New()
-	require.NoError(t, q.wait(t.Context(), "news", 1, 3*leastBatch))
+	require.NoError(t, q.wait(t.Context(), "news", connection{number: 1}, 3*leastBatch))
 	for range 2 {
 		<-q.spent
 		q.round(time.Now(), leastBatch)

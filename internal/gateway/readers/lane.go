@@ -9,12 +9,12 @@ import (
 // A lane has one channel's answers that wait. Half of its CPU goes to the oldest connections, so that those who were
 // watching go on undisturbed. Half goes in order of arrival, so that everybody gets an answer, and no old connection can take all.
 type lane struct {
-	channel          string
-	byArrival, byAge []*turn
+	channel                     string
+	byArrival, byAge, refusable []*turn
 	// ageLead is how much more has gone to the oldest connections than to the earliest requests.
 	ageLead time.Duration
-	// large counts the answers that are worth refusing.
-	large int
+	// large counts the answers that cost more than a refusal or a new connection, and overtaken the refusals since one was served in order.
+	large, overtaken int
 }
 
 // A turn is an answer that waits. Connections and turns are numbered as they come.
@@ -23,6 +23,8 @@ type turn struct {
 	cost               time.Duration
 	since              time.Time
 	given              chan error
+	// refusable says that the answer is large, and that its viewer would hang up and need a handshake rather than wait.
+	refusable bool
 }
 
 func arrival(a, b *turn) int { return cmp.Compare(a.number, b.number) }
@@ -35,31 +37,46 @@ func (l *lane) add(t *turn) {
 	if t.cost > largeCost {
 		l.large++
 	}
+	if t.refusable {
+		l.refusable = append(l.refusable, t)
+	}
 }
 
 func (l *lane) remove(t *turn) {
-	if i, found := slices.BinarySearchFunc(l.byArrival, t, arrival); found {
-		j, _ := slices.BinarySearchFunc(l.byAge, t, age)
-		l.byArrival, l.byAge = slices.Delete(l.byArrival, i, i+1), slices.Delete(l.byAge, j, j+1)
-		if t.cost > largeCost {
-			l.large--
-		}
+	before := len(l.byArrival)
+	l.byArrival, l.byAge, l.refusable = without(l.byArrival, t, arrival), without(l.byAge, t, age), without(l.refusable, t, arrival)
+	if len(l.byArrival) < before && t.cost > largeCost {
+		l.large--
 	}
 }
 
-func (l *lane) crowdWaited(now time.Time, longerThan time.Duration) bool {
-	return len(l.byArrival) >= crowd && now.Sub(l.byArrival[0].since) > longerThan
+func without(turns []*turn, t *turn, order func(a, b *turn) int) []*turn {
+	if i, found := slices.BinarySearchFunc(turns, t, order); found {
+		return slices.Delete(turns, i, i+1)
+	}
+	return turns
 }
+
+// crowdWaited reports whether the lane has a crowd, and the first of these turns has waited so long.
+func (l *lane) crowdWaited(turns []*turn, now time.Time, atLeast time.Duration) bool {
+	return len(l.byArrival) >= crowd && len(turns) > 0 && now.Sub(turns[0].since) >= atLeast
+}
+
+// overdue reports whether a crowd is not even refused in time, so that it is about to hang up and dial again.
+func (l *lane) overdue(now time.Time) bool { return l.crowdWaited(l.refusable, now, hangsUpAfter) }
 
 // next chooses the turn to give, and says whether it is only for a refusal.
 func (l *lane) next(now time.Time) (t *turn, refusal error) {
-	// A crowd that is not even refused in time hangs up, and dials again at a far greater cost.
-	if l.ageLead <= 0 && !l.crowdWaited(now, holdFor) {
+	if l.ageLead <= 0 && !l.overdue(now) {
 		l.ageLead += l.byAge[0].cost
 		return l.byAge[0], nil
 	}
-	if t = l.byArrival[0]; t.cost > largeCost && (now.Sub(t.since) > holdFor || l.crowdWaited(now, crowdHold)) {
-		t.cost, refusal, l.large = requestCost, errBusy, l.large-1
+	// Refusals overtake large answers, but however many there are, those who wait move on.
+	if t = l.byArrival[0]; t.cost > largeCost && l.crowdWaited(l.refusable, now, refuseAfter) && (t.refusable || l.overtaken < crowd) {
+		t, refusal = l.refusable[0], errBusy
+		t.cost, l.large, l.overtaken = requestCost, l.large-1, l.overtaken+1
+	} else if t.cost > largeCost {
+		l.overtaken = 0
 	}
 	if l.ageLead > 0 {
 		l.ageLead -= t.cost

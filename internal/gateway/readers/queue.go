@@ -22,14 +22,14 @@ const (
 	leastShare = 3
 	// These bound the batch for each core, which is what readers add to each of a segment's steps.
 	leastBatch, largestBatch = time.Millisecond, 20 * time.Millisecond
-	// A large answer that has waited for holdFor is refused, before its player would give up and dial again.
-	holdFor = time.Second
 	// A crowd is this many of one channel's answers that wait. Fewer show only that the gateway is busy.
 	crowd = 32
-	// A crowd takes no newcomers while one in it has waited for closedAfter.
+	// A crowd's newcomers are held aside while one in it has waited for closedAfter. Whoever leaves sooner has not given up waiting.
 	closedAfter = 250 * time.Millisecond
-	// Its refusals come after crowdHold: before a player asks a second gateway too, and late enough that it is not back at once.
-	crowdHold = 400 * time.Millisecond
+	// Its impatient viewers are refused after refuseAfter: before a player asks a second gateway too, and late enough that it is not back at once.
+	refuseAfter = 400 * time.Millisecond
+	// They may leave at any time after hangsUpAfter. A caller that is still there after patient has outwaited them.
+	hangsUpAfter, patient = time.Second, 3 * time.Second
 )
 
 var errBusy = errors.New("this gateway has more viewers than CPU for them; try again, or try another gateway")
@@ -38,6 +38,7 @@ var errBusy = errors.New("this gateway has more viewers than CPU for them; try a
 type Queue struct {
 	spent       chan struct{}
 	connections atomic.Uint64
+	impatient   impatience
 
 	mu sync.Mutex
 	// credit is what is left of this round's batch. New connections may take most of it, since any may be a publisher's.
@@ -111,8 +112,8 @@ func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
 	}
 }
 
-// wait returns nil when an answer may be sent. Connections are numbered in the order in which they were opened.
-func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cost time.Duration) error {
+// wait returns nil when an answer may be sent.
+func (q *Queue) wait(ctx context.Context, channel string, c connection, cost time.Duration) (err error) {
 	q.mu.Lock()
 	if q.credit > 0 {
 		q.spend(&q.credit, cost)
@@ -125,21 +126,27 @@ func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cos
 		q.lanes[channel], q.rotation = l, append(q.rotation, l)
 	}
 	q.turns++
-	t := &turn{connection: connection, number: q.turns, cost: cost, since: time.Now(), given: make(chan error, 1)}
+	t := &turn{connection: c.number, number: q.turns, cost: cost, since: time.Now(), given: make(chan error, 1)}
+	t.refusable = cost > largeCost && q.impatient.has(c.redials)
 	l.add(t)
 	q.mu.Unlock()
 
 	waiting.Inc()
 	defer waiting.Dec()
 	select {
-	case err := <-t.given:
-		return err
+	case err = <-t.given:
 	case <-ctx.Done():
 		q.mu.Lock()
-		defer q.mu.Unlock()
 		l.remove(t)
-		return ctx.Err()
+		q.mu.Unlock()
+		err = ctx.Err()
 	}
+	if err != nil && time.Since(t.since) > closedAfter {
+		if shed.Inc(); c.redials != "" {
+			q.impatient.note(c.redials)
+		}
+	}
+	return err
 }
 
 // accept counts a new connection, once their part of a batch has room.
@@ -157,14 +164,14 @@ func (q *Queue) overdue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
-	return slices.ContainsFunc(q.rotation, func(l *lane) bool { return l.crowdWaited(now, holdFor) })
+	return slices.ContainsFunc(q.rotation, func(l *lane) bool { return l.overdue(now) })
 }
 
-// crowded reports whether a channel's viewers already wait so long that one more would make others hang up and dial again.
-// If all that they wait for is small, it costs no more to serve a newcomer than to turn it away.
-func (q *Queue) crowded(channel []byte) bool {
+// crowded reports whether a channel has a crowd that has waited so long. If all that it waits for is small,
+// it costs no more to serve a newcomer than to hold it aside.
+func (q *Queue) crowded(channel string, waited time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	l := q.lanes[string(channel)]
-	return len(channel) > 0 && l != nil && l.large > 0 && l.crowdWaited(time.Now(), closedAfter)
+	l := q.lanes[channel]
+	return channel != "" && l != nil && l.large > 0 && l.crowdWaited(l.byArrival, time.Now(), waited)
 }

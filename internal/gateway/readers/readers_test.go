@@ -27,8 +27,8 @@ func spentQueue() *Queue {
 func TestTurnsGoToTheOldestConnectionsAndTheEarliestRequestsAlike(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, served := spentQueue(), make(chan uint64, 1)
-		for _, connection := range []uint64{9, 8, 7, 1, 1, 2} {
-			go func() { _ = q.wait(t.Context(), "news", connection, requestCost); served <- connection }()
+		for _, number := range []uint64{9, 8, 7, 1, 1, 2} {
+			go func() { _ = q.wait(t.Context(), "news", connection{number: number}, requestCost); served <- number }()
 			synctest.Wait()
 		}
 		for _, want := range []uint64{1, 9, 1, 8, 2, 7} {
@@ -42,7 +42,10 @@ func TestOneChannelsCrowdDoesNotHoldUpAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, served := spentQueue(), make(chan string, 1)
 		for i, channel := range []string{"final", "final", "final", "news", "final", "news"} {
-			go func() { _ = q.wait(t.Context(), channel, uint64(i), requestCost); served <- channel }()
+			go func() {
+				_ = q.wait(t.Context(), channel, connection{number: uint64(i)}, requestCost)
+				served <- channel
+			}()
 			synctest.Wait()
 		}
 		for _, want := range []string{"final", "news", "final", "news", "final", "final"} {
@@ -58,37 +61,96 @@ func TestAViewerWhoLeavesTakesNoTurn(t *testing.T) {
 	q := spentQueue()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, q.wait(ctx, "news", 1, time.Second), context.Canceled)
+	require.ErrorIs(t, q.wait(ctx, "news", connection{number: 1}, time.Second), context.Canceled)
 	q.round(time.Now(), requestCost)
-	require.NoError(t, q.wait(ctx, "news", 2, requestCost))
+	require.NoError(t, q.wait(ctx, "news", connection{number: 2}, requestCost))
 }
 
-func TestOnlyALargeAnswerToANewcomerIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := spentQueue()
-		ask := func(bytes int) <-chan error {
-			given, r := make(chan error, 1), httptest.NewRequestWithContext(q.Connected(t.Context(), false), http.MethodGet, "/", nil)
-			go func() { given <- q.Turn(r, "news", bytes) }()
-			synctest.Wait()
-			return given
-		}
-		old, segment, playlist := ask(1<<20), ask(1<<20), ask(500)
-		require.Zero(t, len(old)+len(segment)+len(playlist))
-		time.Sleep(2 * holdFor)
-		q.round(time.Now(), time.Second)
-		require.Equal(t, []error{nil, errBusy, nil}, []error{<-old, <-segment, <-playlist})
-	})
+// A viewer asks a queue for turns, as the handler does.
+type viewer struct {
+	host      byte
+	tls       bool
+	protocol  int
+	wantBytes int
 }
 
-type endlessListener struct{ net.Listener }
+func (v viewer) ask(ctx context.Context, q *Queue) <-chan error {
+	given := make(chan error, 1)
+	r := httptest.NewRequestWithContext(q.Connected(ctx, (&caller{host: v.host}).RemoteAddr(), v.tls), http.MethodGet, "/", nil)
+	r.ProtoMajor = v.protocol
+	go func() { given <- q.Turn(r, "news", v.wantBytes) }()
+	synctest.Wait()
+	return given
+}
 
-func (endlessListener) Accept() (net.Conn, error) { return &net.TCPConn{}, nil }
+func (v viewer) hangUp(t *testing.T, q *Queue, after time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), after)
+	defer cancel()
+	require.ErrorIs(t, <-v.ask(ctx, q), context.DeadlineExceeded)
+}
+
+func TestOnlyAViewerWhoWouldHangUpAndNeedAHandshakeIsRefused(t *testing.T) {
+	const large, never = 1 << 20, 0
+	secure := viewer{1, true, 1, large}
+	for name, c := range map[string]struct {
+		viewer
+		hungUpAfter, ago time.Duration
+		want             error
+	}{
+		"impatient":      {secure, 2 * time.Second, 0, errBusy},
+		"patient":        {secure, never, 0, nil},
+		"only left":      {secure, closedAfter / 2, 0, nil},
+		"long ago":       {secure, 2 * time.Second, impatientFor, nil},
+		"plain":          {viewer{1, false, 1, large}, 2 * time.Second, 0, nil},
+		"over HTTP/2":    {viewer{1, true, 2, large}, 2 * time.Second, 0, nil},
+		"a small answer": {viewer{1, true, 1, 500}, 2 * time.Second, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				q, other := spentQueue(), viewer{2, true, 1, large}
+				if other.hangUp(t, q, 2*time.Second); c.hungUpAfter != never {
+					c.hangUp(t, q, c.hungUpAfter)
+				}
+				time.Sleep(c.ago)
+				given := c.ask(t.Context(), q)
+				for range 2 * crowd {
+					other.ask(t.Context(), q)
+				}
+				time.Sleep(30 * time.Second)
+				q.round(time.Now(), time.Hour)
+				require.Equal(t, c.want, <-given)
+			})
+		})
+	}
+}
+
+func TestAViewerWhoWaitsIsServedAmongEndlessRefusals(t *testing.T) {
+	long := time.Now().Add(-2 * hangsUpAfter)
+	l, waits := new(lane), &turn{connection: 1000, cost: 2 * largeCost, since: long}
+	l.add(waits)
+	for i := range uint64(3 * crowd) {
+		l.add(&turn{number: 1 + i, cost: 2 * largeCost, since: long, refusable: true})
+	}
+	for range crowd {
+		turn, refusal := l.next(time.Now())
+		require.ErrorIs(t, refusal, errBusy)
+		l.remove(turn)
+	}
+	turn, refusal := l.next(time.Now())
+	require.NoError(t, refusal)
+	require.Same(t, waits, turn)
+}
 
 func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := spentQueue()
 		q.acceptCredit = 3 * connectionCost
-		l := q.Listener(endlessListener{})
+		kernel := arrivals{conns: make(chan net.Conn, 10)}
+		defer close(kernel.conns)
+		for range cap(kernel.conns) {
+			kernel.conns <- new(caller)
+		}
+		l := q.Listener(kernel, 1)
 		var accepted atomic.Int32
 		go func() {
 			for range 10 {
@@ -118,7 +180,7 @@ func TestOtherWorkWaitsForFewOfManyReaders(t *testing.T) {
 	var answers, began atomic.Int64
 	for i := range uint64(viewers) {
 		all.Go(func() {
-			for began.Add(1); ctx.Err() == nil && q.wait(ctx, "news", i, 10*requestCost) == nil; runtime.Gosched() {
+			for began.Add(1); ctx.Err() == nil && q.wait(ctx, "news", connection{number: i}, 10*requestCost) == nil; runtime.Gosched() {
 				answers.Add(1)
 			}
 		})
