@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -147,6 +148,35 @@ func TestTheCacheKeepsOneChannelsTroubleFromTheOthers(t *testing.T) {
 	runProgram(t, exec.Command("sh", "-c", purge)).ok()
 	require.Equal(t, "404 gone", c.get("/hls/news/240p/0-hash.ts"))
 	require.Equal(t, "200 gateway-2", c.get("/hls/other-0/240p/0-hash.ts"))
+}
+
+// The first gateway to be asked holds the request, for less than the 7 s that a blocking reload is given. In an election they all do.
+func TestTheCacheWaitsLongOnlyForWhatAGatewayMayHold(t *testing.T) {
+	t.Parallel()
+	const another, held = "from another", "held"
+	for path, want := range map[string]string{
+		"news/240p.m3u8": another, "news/240p/0-hash.ts": another, "news/0.proof": another,
+		"news/240p.m3u8?_HLS_msn=1": held, "news/index.m3u8": held, "election/240p.m3u8": held,
+	} {
+		var asked atomic.Bool
+		var urls []string
+		for range 3 {
+			origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if asked.Swap(true) && !strings.HasPrefix(path, "election") {
+					fmt.Fprint(w, another)
+					return
+				}
+				select {
+				case <-time.After(map[string]time.Duration{another: 6 * time.Second, held: 2 * time.Second}[want]):
+					fmt.Fprint(w, held)
+				case <-r.Context().Done():
+				}
+			}))
+			t.Cleanup(origin.Close)
+			urls = append(urls, origin.URL)
+		}
+		require.Equal(t, "200 "+want, startCache(t, cacheAddress(), urls...).get("/hls/"+path), path)
+	}
 }
 
 // Each origin answers with the URL that it was asked for.

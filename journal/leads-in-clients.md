@@ -6,4 +6,4 @@ A model-run test of the clients left these as leads, with no scripts. Those that
 |---|---|
 | Uploads make segments of 2.44 s | Shown with ffmpeg's `hls` muxer and twelve lengths of file. The longest segment had 2.48 s, and a file of 2.5 s is cut in two. Each rounds to the target duration of 2 s, and to cut sooner would leave a segment of one or two frames. The manual had only the figure for streams |
 | `ENDLIST` comes 3.3 s after a rotation | By reading, the sender is refused at its segment's end, and the playlist is closed 3 s after the gateway has heard. A wait of 2 s was written and taken back: the end would race the refusal of the last segment, and could take that one's gap away. The manual now gives both times |
-| Behind nginx, a frozen gateway stalls viewers for 7 s | Not run. By the configuration it is so: a blocking reload may rightly be held for 6 s, so nginx cannot tell a frozen gateway sooner. It then leaves that gateway out for 30 s |
+| Behind nginx, a frozen gateway stalls viewers for 7 s | [Shown, and fixed](frozen-gateway-behind-the-cache.md) for all but blocking reloads |
