@@ -79,6 +79,8 @@ func TestANewcomerTakesOverOnlyOnceItCanBePlayed(t *testing.T) {
 		keyless := mpegts.Write(mpegts.H264, info.Video.Frames()[1:], nil)
 		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, captured(keyless, nil)), "before its first keyframe")
 		huge := filler.Fill(1, 8192, 4320, []mpegts.Time{0, 3000}, 0)
+		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, bytes.NewReader(nil)), "before any video")
+		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, bytes.NewReader(keyless[:2*188])), "before any video")
 		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, bytes.NewReader(huge)), "8192x4320")
 		encoders.Wait()
 		assert.Equal(t, 300, p.frames())
