@@ -18,11 +18,12 @@ func (n *network) stallLog(node *cluster.Node) {
 	require.NoError(t, node.Stop(bounded(t)))
 	require.NoError(t, os.Remove(node.LogFile()))
 	require.NoError(t, syscall.Mkfifo(node.LogFile(), 0o600))
-	defer os.Remove(node.LogFile())
 	pipe, err := syscall.Open(node.LogFile(), syscall.O_RDWR|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = syscall.Close(pipe) })
-	require.NoError(t, cluster.Start(bounded(t), node))
+	require.NoError(t, node.Start())
+	require.NoError(t, os.Remove(node.LogFile())) // To read its tail would wait for ever.
+	require.NoError(t, node.WaitReady(bounded(t)))
 	for err == nil {
 		_, err = syscall.Write(pipe, []byte{'\n'})
 	}
@@ -42,4 +43,7 @@ func TestNodesGoOnThoughNobodyReadsTheirLogs(t *testing.T) {
 	})
 	require.NoError(t, n.Ledgers[0].Stop(bounded(t)))
 	require.True(t, n.Ledgers[0].Process().State().Success())
+
+	n.tombola("gateway", "remove", n.Gateways[1].Name).ok()
+	eventually(t, "the revoked gateway to exit", func() bool { return !n.Gateways[1].Running() })
 }

@@ -16,6 +16,7 @@ Gateways and referees log under their locks too, and a panic wrote its report be
 All of these go through one spool. A line waits up to 20 ms for the reader, and only if no other is waiting. Past 1 MiB, lines are dropped and counted. A process that ends waits 2 s for the rest.
 
 The first form never waited. But then a line could be missing from a healthy log just after the answer that it explains, or be lost to a kill.
+The next form was set up by the commands that run nodes. A model-run attempt to break it found that the API still wrote past it, and that a node which had failed waited for ever to print why. Now the program's `main` sets it up for every command.
 Handing the lead on when an applier stands still was the other cure. It would not have helped gateways, or a ledger of one node, and nothing else in `Apply` waits for another process.
 
 ## Test

@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"log"
 	"os"
 	"os/signal"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/cli"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/process/spool"
 )
 
 // version is set by the Makefile.
@@ -21,5 +23,8 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal drains; a second one ends the program at once.
 	context.AfterFunc(ctx, stop)
-	os.Exit(cli.Main(ctx, cli.Version(version), os.Args[1:], os.Stdout, os.Stderr))
+	log.SetOutput(spool.Stderr)
+	code := cli.Main(ctx, cli.Version(version), os.Args[1:], os.Stdout, spool.Stderr)
+	spool.Stderr.Flush()
+	os.Exit(code)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/process/spool"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -45,7 +44,6 @@ func (n Node) run(ctx context.Context, role string, node func(*config.File, *ops
 	if err := file.Log.Install(); err != nil {
 		return usageError{err}
 	}
-	defer spool.Stderr.Flush()
 	slog.Info("starting", "role", role, "ops", file.Ops)
 	if err := ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return afresh(ctx, file, probe, node) }); err != nil {
 		return err

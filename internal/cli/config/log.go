@@ -14,7 +14,7 @@ type Log struct {
 	Format string `yaml:"format"`
 }
 
-// Install makes this the default logger. Flush spool.Stderr before the process ends.
+// Install makes this the default logger.
 func (l Log) Install() error {
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(l.Level)); err != nil {
