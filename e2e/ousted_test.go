@@ -10,10 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/clip"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
-
-// These bugs are in journal/ended-uploader-goes-on.md and journal/lone-uploader-is-its-own-rival.md.
 
 // endedUploader has staff end a channel after its first file, and returns a way to upload more of the clip.
 func endedUploader(t *testing.T, first string) (send func(name string, segment uint64) int) {
@@ -30,9 +27,6 @@ func endedUploader(t *testing.T, first string) (send func(name string, segment u
 func TestAnEndKeepsAnUploaderOffThoughItsNamesHaveDates(t *testing.T) {
 	t.Parallel()
 	const symptom = "the ended uploader is on air again"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	send := endedUploader(t, "120000-20.ts")
 	for i := range uint64(3) {
 		require.Equal(t, http.StatusConflict, send(fmt.Sprintf("%d-%d.ts", 120002+2*i, 21+i), 121+i), symptom)
@@ -42,9 +36,6 @@ func TestAnEndKeepsAnUploaderOffThoughItsNamesHaveDates(t *testing.T) {
 func TestAnEndKeepsAnUploaderOffThroughItsSuccessorsShortPause(t *testing.T) {
 	t.Parallel()
 	const symptom = "the ended uploader is on air again"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	send := endedUploader(t, "20.ts")
 	require.Equal(t, http.StatusConflict, send("21.ts", 121))
 	require.Equal(t, http.StatusOK, send("0.ts", 1))
@@ -58,9 +49,6 @@ func TestAnEndKeepsAnUploaderOffThroughItsSuccessorsShortPause(t *testing.T) {
 func TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast(t *testing.T) {
 	t.Parallel()
 	const symptom = "the only uploader is refused"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1})
 	key := n.createChannel("news").StreamKey
 	send := func(number, segment uint64) int {

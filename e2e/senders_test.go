@@ -19,7 +19,6 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -266,13 +265,9 @@ func TestAnEndKeepsAnUploaderOffAndNobodyElse(t *testing.T) {
 	}
 }
 
-// See journal/ended-uploader-goes-on.md.
 func TestAnEndKeepsAnUploaderOffThoughAnotherComesAndGoes(t *testing.T) {
 	t.Parallel()
 	const symptom = "the ended uploader is on air again"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1})
 	key := n.createChannel("news").StreamKey
 	send := func(name string, body []byte) int {

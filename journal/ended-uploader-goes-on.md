@@ -19,12 +19,5 @@ That takes proof: its gateway must see each file follow the last by name, number
 
 **Cost.** A client that counted on going on by itself after `end` must now restart.
 
-**Still open.** If another uploader comes and goes at the same gateway, the ended one is on air again afterwards. The gateway follows one chain of files for each key, and the other's break it.
-A second chain would mend that, but could lock out a successor that sends the same film and reaches the old one's last number, so it was not built. `TestAnEndKeepsAnUploaderOffThoughAnotherComesAndGoes` is marked as failing. To keep an uploader off for good, rotate the key.
-
-A later model-run test found two more ways back, for which no time was left. Neither is worse than `21d8135`, where an end never held an uploader.
-
-- The proof wants equal names and a step of under 500 ms. So it fails for names with dates in them, for one picture a second, and for two variants. `TestAnEndKeepsAnUploaderOffThoughItsNamesHaveDates` is marked for the first.
-- While a successor is on air, the gateway refuses the old one by itself, so the group's record of it goes stale. A pause of 4 s then lets it in, and the successor stays out. A replaced uploader does the same. `TestAnEndKeepsAnUploaderOffThroughItsSuccessorsShortPause` is marked.
-
-All three come of one design: the gateway and the group each guess, apart, whose a file is.
+**What was left.** The ended one still came back once another had come and gone, through its successor's pause of 4 s, or with dated names, one picture a second or two variants.
+All came of one design: the gateway and the group each guessed, apart, whose a file is. [That design is replaced](whose-upload.md), and the proof above with it.

@@ -1,6 +1,6 @@
 # An uploader was taken for a rival of its own
 
-Found by a model-run attempt to break [the fix for replaced uploaders](upload-replaced-comes-back.md), which caused it. One case is still open.
+Found by a model-run attempt to break [the fix for replaced uploaders](upload-replaced-comes-back.md), which caused it.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ Any file that skipped a number was taken for a replaced sender's.
 
 Such a file is doubted only where a sender has been replaced. The three backlogs now get no 409.
 
-## Still open
+## What was left
 
 A restart counts as a replacement. If the new run then loses the file just before the old run's next number, the file of that number is refused, and the rest go on.
-The group sees only numbers there, and by them it is the old sender coming back. Its timestamps could tell them apart. The rule stays, since without it a replaced uploader takes the whole channel.
+The group sees only numbers there, and by them it is the old sender coming back. Its timestamps could tell them apart. [The group now has them](whose-upload.md).
 
 ## Test
 
-`TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast`, in `e2e`, is marked as failing.
+`TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast`, in `e2e`.

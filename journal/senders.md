@@ -35,7 +35,7 @@ The kernel's own timestamps were considered. They would see short stalls too, bu
 
 ## What cannot be told
 
-An uploader has no identity but its numbers. A new one that begins up to 64 above where a replaced one stopped, within a minute, is taken for that one. One that begins just above the uploader on air, at another gateway, is taken for a move.
+This was so until uploaders were [known by more than their numbers](whose-upload.md). A new one that begins up to 64 above where a replaced one stopped, within a minute, is taken for that one. One that begins just above the uploader on air, at another gateway, is taken for a move.
 Stalls under 0.2 s each do not count as sleep.
 
 ## Cost

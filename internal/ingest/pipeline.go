@@ -54,12 +54,8 @@ type Request struct {
 	Gone bool
 	// Ends is what the Admitter had counted when it passed the request.
 	Ends uint64
-	// Upload is the file that an HTTP broadcast begins with, which is refused if it has a place already. After is the one that was taken before it here, if any.
-	Upload, After segment.Upload
-	UploadHash    uint64
-	// These are as in playlist.Sender.
-	Prompt, GoesOn bool
-	LengthMs       uint32
+	// File is the upload that an HTTP broadcast begins with, which is refused if it has a place already.
+	File *playlist.File
 	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
 	Session uint64
 }

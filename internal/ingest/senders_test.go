@@ -16,7 +16,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 func TestARefusedUploadersClosingPlaylistEndsNothing(t *testing.T) {
@@ -72,26 +71,21 @@ func TestFilesBehindARestartedEncodersFirstAreNoRetries(t *testing.T) {
 
 // A recording pipeline's playlist group has every upload listed, once it is told so.
 type recording struct {
-	*pipeline
+	member
 	listed *playlist.ListedUpload
 }
 
-func (*recording) RecordUpload(context.Context, string, uint64, segment.Upload, uint64, int) error {
-	return nil
-}
-
-func (*recording) EndUploads(context.Context, string, int64) error { return nil }
-
-func (r *recording) RecallUpload(context.Context, string, segment.Upload, uint64) error {
+func (r *recording) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
+	attribution, err := r.member.AttributeUpload(ctx, channel, f, came)
 	if r.listed != nil {
-		return r.listed
+		err = r.listed
 	}
-	return nil
+	return attribution, err
 }
 
 func TestAnUploadThatFailedHereAndWasListedElsewhereIsAnsweredAsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &recording{pipeline: &pipeline{refusal: ingest.ErrUnavailable}}
+		r := &recording{member: member{newGroup(&pipeline{refusal: ingest.ErrUnavailable}), 1}}
 		u := &uploads{pipeline: r.pipeline, t: t, server: upload.New(ingest.NewServer(r))}
 		u.refused(5, http.StatusServiceUnavailable)
 		u.refusal = nil

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -143,7 +142,7 @@ func (b *Broadcast) goOnAir(start Start) error {
 	b.current = started
 	b.mu.Unlock()
 	b.onAir = true
-	b.request.Admitted, b.request.Upload, b.request.Session, b.request.Flaw = false, segment.Upload{}, 0, nil // A restart is judged afresh.
+	b.request.Admitted, b.request.File, b.request.Session, b.request.Flaw = false, nil, 0, nil // A restart is judged afresh.
 	b.log.Info("broadcast started", "position", started.Next)
 	broadcasts.WithLabelValues(b.request.Protocol).Inc()
 

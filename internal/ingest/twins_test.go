@@ -14,9 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 // counted gives a piece's video the continuity counters of one long stream, which began with first.
@@ -71,7 +69,7 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 				}
 				for seq := range 9 {
 					status := http.StatusOK
-					if c.alike && seq >= 3 && seq <= 7 {
+					if c.alike && seq >= 3 && seq <= 6 {
 						status = http.StatusConflict
 					}
 					pair := []func(){want(status, seq, c.first(seq), ""), func() {}}
@@ -86,7 +84,7 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 				}
 				requests.Wait()
 				if c.alike {
-					assert.Equal(u.t, []int{2000, 2000, 2000, -2000}, u.shape())
+					assert.Equal(u.t, []int{2000, 2000, 2000, -2000, 2000}, u.shape())
 				} else {
 					assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
 				}
@@ -173,19 +171,11 @@ func TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers(t *testing.T)
 	}
 }
 
-// An ousting pipeline's playlist group knows of an uploader that was replaced before its file 5.
-type ousting struct{ recording }
-
-func (*ousting) RecallUpload(_ context.Context, _ string, u segment.Upload, _ uint64) error {
-	if u.Number == 5 {
-		return playlist.ErrFenced
-	}
-	return nil
-}
-
 func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		u.server = upload.New(ingest.NewServer(&ousting{recording{pipeline: u.pipeline}}))
+		elsewhere := &uploads{t: u.t, server: upload.New(ingest.NewServer(member{u.group, 2}))}
+		defer func() { assert.NoError(u.t, elsewhere.server.Drain(context.Background())) }()
+		elsewhere.send(3, 4)
 		var requests sync.WaitGroup
 		for seq := range 5 {
 			requests.Go(func() { u.ok(seq, rival(seq)) })
@@ -195,14 +185,14 @@ func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 		}
 		requests.Wait()
-		assert.Equal(u.t, slices.Repeat([]int{2000}, 5), u.shape())
+		assert.Equal(u.t, []int{2000, 2000, -2000, 2000, 2000, 2000, 2000}, u.shape())
 	})
 }
 
 func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
 	for _, late := range [][]int{{2}, {2, 3}} {
 		withUploads(t, func(u *uploads) {
-			u.ok(0, piece(100, 2000)) // With no sender before it, a file waits only 300 ms.
+			u.ok(0, rival(0)) // A file that no other sender can have sent waits only 300 ms.
 			time.Sleep(4 * time.Second)
 			var requests sync.WaitGroup
 			send := func(seq int) {

@@ -28,6 +28,7 @@ import (
 
 type uploads struct {
 	*pipeline
+	group  *group
 	t      *testing.T
 	server *upload.Server
 }
@@ -35,7 +36,8 @@ type uploads struct {
 func withUploads(t *testing.T, test func(*uploads)) {
 	synctest.Test(t, func(t *testing.T) {
 		u := &uploads{pipeline: &pipeline{}, t: t}
-		u.server = upload.New(ingest.NewServer(u.pipeline))
+		u.group = newGroup(u.pipeline)
+		u.server = upload.New(ingest.NewServer(member{u.group, 1}))
 		test(u)
 		require.NoError(t, u.server.Drain(context.Background()))
 	})

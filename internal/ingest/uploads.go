@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
@@ -14,8 +15,10 @@ import (
 type UploadRecorder interface {
 	// RecordUpload says that a broadcast has cut all of an upload, into so many segments.
 	RecordUpload(ctx context.Context, channel string, broadcast uint64, u segment.Upload, hash uint64, segments int) error
-	// RecallUpload returns nil for an upload that has no place in the playlist.
-	RecallUpload(ctx context.Context, channel string, u segment.Upload, hash uint64) error
+	// AttributeUpload says whose a file is, which came then. Its error is nil if the file may be listed.
+	AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error)
+	// AttributeEnd returns nil if a closing playlist, whose last file has this number and mark of its name, may be obeyed.
+	AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error
 	// EndUploads is End for the uploader whose last file has this number, or is not known if that is negative.
 	EndUploads(ctx context.Context, channel string, last int64) error
 }

@@ -148,7 +148,7 @@ type world struct {
 
 func newWorld(t testing.TB, p *pipeline) *world {
 	memory := budget.New(1 << 30)
-	w := &world{pipeline: p, server: ingest.NewServerWithin(p, memory)}
+	w := &world{pipeline: p, server: ingest.NewServerWithin(member{newGroup(p), 1}, memory)}
 	uploads := upload.New(w.server)
 	web := httptest.NewServer(routes(uploads))
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")

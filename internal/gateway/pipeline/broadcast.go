@@ -200,10 +200,10 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
-		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, Upload: playlist.Upload(s.Upload), UploadHash: s.UploadHash,
+		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, File: s.File,
 		Sender: playlist.Sender{
-			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows, After: playlist.Upload(s.After),
-			Prompt: s.Prompt, GoesOn: s.GoesOn, LengthMs: s.LengthMs, Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
+			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows,
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
 		},
 	})
 	if errors.Is(err, playlist.ErrYields) {

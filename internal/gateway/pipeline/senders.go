@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -58,12 +59,15 @@ func (p *Pipeline) RecordUpload(ctx context.Context, channel string, broadcast u
 	return passing(p.Playlists.Uploaded(ctx, channel, broadcast, playlist.Upload(u), hash, segments))
 }
 
-// RecallUpload implements ingest.UploadRecorder.
-func (p *Pipeline) RecallUpload(ctx context.Context, channel string, u segment.Upload, hash uint64) error {
-	if err := p.Playlists.Recall(ctx, channel, playlist.Upload(u), hash); !errors.Is(err, playlist.ErrUnknownChannel) {
-		return passing(err)
-	}
-	return nil
+// AttributeUpload implements ingest.UploadRecorder.
+func (p *Pipeline) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
+	attribution, err := p.Playlists.Attribute(ctx, channel, f, came)
+	return attribution, passing(err)
+}
+
+// AttributeEnd implements ingest.UploadRecorder.
+func (p *Pipeline) AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error {
+	return passing(p.Playlists.AttributeEnd(ctx, channel, last, name, came))
 }
 
 // EndUploads implements ingest.UploadRecorder.

@@ -47,16 +47,40 @@ func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 // Len returns how many frames the upload has.
 func (u *Upload) Len() int { return len(u.frames) }
 
-// Bounds returns the decoding times of the first frame and the latest. There must be one.
-func (u *Upload) Bounds() (first, last mpegts.Time) {
-	return u.frames[0].frame.DTS, u.frames[len(u.frames)-1].frame.DTS
+// Span returns the time from the first frame to the latest. There must be one.
+func (u *Upload) Span() time.Duration {
+	return between(u.frames[0].frame.DTS, u.frames[len(u.frames)-1].frame.DTS)
 }
 
-// Span returns the time between the Bounds.
-func (u *Upload) Span() time.Duration {
-	first, last := u.Bounds()
-	return time.Duration(last.Sub(first)) * time.Second / time.Duration(second)
+func between(from, to mpegts.Time) time.Duration {
+	return time.Duration(to.Sub(from)) * time.Second / time.Duration(second)
 }
+
+// Clock returns the stretch that the upload covers, and the time from one frame to the next. It goes by the sound, which has no holes, unless that is much shorter.
+func (u *Upload) Clock() (first, last mpegts.Time, step time.Duration) {
+	pictures, sound := 0, -1
+	for i, f := range u.frames {
+		switch {
+		case f.codec != mpegts.AAC:
+			if pictures++; pictures == 1 {
+				first = f.frame.DTS
+			}
+			last = f.frame.DTS
+		case sound < 0 && !f.frame.Untimed:
+			sound = i
+		}
+	}
+	switch span := between(first, last); {
+	case sound >= 0 && between(u.frames[sound].frame.PTS, *u.audio) > span-time.Second:
+		return u.frames[sound].frame.PTS, *u.audio, 0
+	case pictures > 1:
+		return first, last, max(span, 0) / time.Duration(pictures-1)
+	}
+	return first, last, lonePicture
+}
+
+// lonePicture is how long an upload's only picture is taken to last.
+const lonePicture = time.Second
 
 // Sum extends a checksum by the frames in [from, to).
 func (u *Upload) Sum(sum uint32, from, to int) uint32 {

@@ -32,6 +32,8 @@ type incoming struct {
 	uploadID
 	uploaded time.Time
 	unread   time.Duration
+	// released, if set, is when it turned out not to be a second sender's. It is dated from then.
+	released time.Time
 	// sender is its name without its number, and followed the program and audio that were read from it.
 	sender, host string
 	followed     mpegts.Selection
@@ -42,7 +44,9 @@ type incoming struct {
 	unsized    bool
 	upload     segmenter.Upload
 	firstFrame time.Time
-	given      *headStart
+	// asked says that the playlist group has been asked whether it may be given a head start.
+	asked bool
+	given *headStart
 }
 
 // stream gives the broadcast the frames so far, if the upload is the next in order and comes at its capture pace.
@@ -52,7 +56,11 @@ func (in *incoming) stream(pictureBegun bool) {
 		return
 	}
 	defer in.mu.Unlock()
-	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender, in.seq) && in.server.uploading.Err() == nil {
+	if !in.asked && in.head == nil && in.broadcast != nil && in.seq == in.history.newest().seq+1 && in.server.uploading.Err() == nil {
+		in.asked = true
+		if w := in.question()(); w.err != nil || !w.Joins || w.Newest > in.broadcast.Number() {
+			return
+		}
 		a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
 		in.given = &headStart{seq: in.seq, broadcast: in.broadcast, answer: a}
 		in.head = in.given
@@ -94,12 +102,12 @@ func (h *headStart) resumes(in *incoming) bool {
 }
 
 // finishHead adds the rest of the upload that had a head start. If its broadcast has stopped since, it fails as one that is stopped in the middle.
-func (u *uploader) finishHead(in *incoming) *answer {
-	h := u.head
-	u.head = nil
+func (in *incoming) finishHead() *answer {
+	h := in.head
+	in.head = nil
 	if cause := context.Cause(h.broadcast.Context()); cause != nil {
-		if u.broadcast == h.broadcast {
-			_ = u.close()
+		if in.broadcast == h.broadcast {
+			_ = in.close()
 		}
 		h.answer.seal(cause, nil)
 	} else {

@@ -12,7 +12,6 @@ const (
 	rememberedUploads = 256
 	// The last repliedUploads keep their renditions for the reply.
 	repliedUploads = 3
-	replayUploads  = playlist.ReplayUploads
 )
 
 // An uploadID tells a retry from another upload under the same number.
@@ -26,82 +25,49 @@ type pastUpload struct {
 	*answer
 }
 
-// A history has the uploads that were taken, and so tells a retry from an encoder that numbers afresh.
+// A history has the answers to one sender's uploads. It holds only while this gateway has the channel's newest broadcast.
 type history struct {
-	// taken ascends by number. before is what it had when the numbering last restarted.
-	taken, before []pastUpload
-	// first is the number with which this numbering reached us.
-	first int64
-	// ended says that the encoder has closed its playlist.
-	ended bool
+	// taken ascends by number, and began with first.
+	taken []pastUpload
+	first uploadID
+	// trail and name, which lacks the number, are the newest's.
+	trail playlist.Trail
+	name  string
 }
 
-// An arrival is how an upload stands to those before it.
-type arrival int
+// find returns the answer to an upload that was taken, or nil.
+func (h *history) find(id uploadID) *answer {
+	if i := slices.IndexFunc(h.taken, func(p pastUpload) bool { return p.uploadID == id }); i >= 0 {
+		return h.taken[i].answer
+	}
+	return nil
+}
 
-const (
-	inOrder arrival = iota
-	repeated
-	late
-	renumbered
-)
-
-// classify returns how an upload arrives, and for a repeated one its earlier answer. idle says that the encoder had gone quiet.
-func (h *history) classify(id uploadID, idle bool) (arrival, *answer) {
+// newest returns the last that was taken, or else one with a number below all.
+func (h *history) newest() pastUpload {
 	if len(h.taken) == 0 {
-		return renumbered, nil
+		return pastUpload{uploadID: uploadID{seq: -2}}
 	}
-	last := h.taken[len(h.taken)-1].seq
-	if i := slices.IndexFunc(h.before, func(p pastUpload) bool { return p.uploadID == id }); i >= 0 && id.seq > last+1 {
-		return repeated, h.before[i].answer
-	}
-	if id.seq > last {
-		return inOrder, nil
-	}
-	if i := slices.IndexFunc(h.taken, func(p pastUpload) bool { return p.seq == id.seq }); i >= 0 {
-		p := h.taken[i]
-		// An encoder that moved here in mid-stream may well retry the first upload that we saw, if that failed.
-		replay := id.seq == h.first && (h.ended || last-id.seq >= replayUploads && (id.seq <= 1 || !p.failed()))
-		if p.hash != id.hash || replay {
-			return renumbered, nil
-		}
-		return repeated, p.answer
-	}
-	// Encoders count from 0 or 1, and their first few uploads may overtake each other.
-	fromStart := id.seq <= 1 && (h.first-id.seq >= replayUploads/2 || id.seq < h.first && len(h.taken) > replayUploads)
-	if idle || fromStart || h.ended && id.seq < h.first || id.seq <= last-rememberedUploads {
-		return renumbered, nil
-	}
-	return late, nil
+	return h.taken[len(h.taken)-1]
 }
 
-// expects reports whether an upload with this number is the next in order, whatever its bytes.
-func (h *history) expects(seq int64) bool {
-	return len(h.taken) > 0 && !h.ended && seq == h.taken[len(h.taken)-1].seq+1
-}
-
-// newest reports whether no upload was taken after the one with this answer.
-func (h *history) newest(a *answer) bool { return h.taken[len(h.taken)-1].answer == a }
-
-// add records an upload that was taken. One that is repeated replaces the newest.
-func (h *history) add(how arrival, p pastUpload) {
+// add records an upload that was taken. One that is taken again replaces the newest.
+func (h *history) add(in *incoming, a *answer) {
 	h.dropRenditions(repliedUploads - 1)
-	switch how {
-	case renumbered:
-		h.dropRenditions(0)
-		if h.before = h.taken; slices.ContainsFunc(h.before, func(old pastUpload) bool { return old.uploadID == p.uploadID }) {
-			h.before = nil // The same bytes will all come again, and are no retries.
-		}
-		h.taken, h.first = nil, p.seq
-	case repeated:
-		h.taken[len(h.taken)-1].dropRenditions()
+	if len(h.taken) == 0 {
+		h.first, h.trail = in.uploadID, playlist.NewTrail(in.file())
+	} else if last := h.newest(); last.uploadID == in.uploadID {
+		last.dropRenditions()
 		h.taken = h.taken[:len(h.taken)-1]
-	case inOrder, late:
 	}
-	h.taken = append(slices.Delete(h.taken, 0, max(0, len(h.taken)+1-rememberedUploads)), p)
-	if h.ended = false; len(h.taken) > replayUploads {
-		h.before = nil
-	}
+	h.trail.Add(in.file())
+	h.name = in.sender[max(0, len(in.sender)-maxNameBytes):]
+	h.taken = append(slices.Delete(h.taken, 0, max(0, len(h.taken)+1-rememberedUploads)), pastUpload{in.uploadID, a})
+}
+
+func (h *history) clear() {
+	h.dropRenditions(0)
+	*h = history{}
 }
 
 // dropRenditions leaves only the newest uploads theirs.

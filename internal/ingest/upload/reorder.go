@@ -30,10 +30,12 @@ type turn struct {
 	awaited atomic.Int64
 	// aside says that it waits for something else, and so keeps no new upload waiting. The buffer's lock guards it.
 	aside bool
+	// It joined then, and its body had come at read, which the lock guards too.
+	joined, read time.Time
 }
 
 func (b *reorderBuffer) join(seq int64) *turn {
-	t := &turn{reorderBuffer: b, seq: seq}
+	t := &turn{reorderBuffer: b, seq: seq, joined: time.Now()}
 	b.change(func() { b.present = append(b.present, t) })
 	return t
 }
@@ -47,15 +49,15 @@ func (b *reorderBuffer) change(do func()) {
 	}
 }
 
+func (t *turn) hasCome() { t.change(func() { t.read = time.Now() }) }
+
 func (t *turn) stepAside() { t.change(func() { t.aside = true }) }
 
 func (t *turn) rejoin() { t.change(func() { t.aside = false }) }
 
-// wait returns when the upload is next, or no earlier one can be expected.
+// wait returns when the upload is next, or those before it have had a moment to show up.
 func (t *turn) wait() {
-	t.until(func(earlier []*turn, waited bool) bool {
-		return t.seq <= t.next || waited && !slices.ContainsFunc(earlier, func(other *turn) bool { return !other.aside })
-	})
+	t.until(func(_ []*turn, waited bool) bool { return t.seq <= t.next || waited })
 }
 
 func (t *turn) skips() bool {
@@ -64,9 +66,17 @@ func (t *turn) skips() bool {
 	return t.seq > t.next
 }
 
-// waitForLower returns when no upload with a lower number is being served.
-func (t *turn) waitForLower() {
-	t.until(func(earlier []*turn, _ bool) bool { return len(earlier) == 0 })
+// waitForLower returns when the uploads with lower numbers that are being served have left, and reports whether there were any.
+// One that skips a number also waits for those that come meanwhile.
+func (t *turn) waitForLower() bool {
+	var lower []*turn
+	t.until(func(earlier []*turn, _ bool) bool {
+		if lower == nil {
+			lower = earlier
+		}
+		return !slices.ContainsFunc(earlier, func(other *turn) bool { return slices.Contains(lower, other) || t.seq > t.next && !other.aside })
+	})
+	return len(lower) > 0
 }
 
 // until calls ready under the lock, with the earlier uploads that have not stalled, and whether one that is absent has had its time.
@@ -75,7 +85,11 @@ func (t *turn) until(ready func(earlier []*turn, waited bool) bool) {
 	defer ticker.Stop()
 	type silence struct{ awaited, ticks int64 }
 	silent := map[*turn]silence{}
-	passed := func(other *turn) bool { return other.seq >= t.seq || silent[other].ticks >= stalledAfter }
+	passed := func(other *turn) bool {
+		// A second sender that streams its files always has one arriving.
+		begunSince := other.read.IsZero() && other.joined.Sub(t.read) > overtaking
+		return other.seq >= t.seq || silent[other].ticks >= stalledAfter || begunSince
+	}
 	for ticked, waited := false, false; ; waited = waited || ticked {
 		t.mu.Lock()
 		for _, other := range t.present {

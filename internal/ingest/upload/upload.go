@@ -220,6 +220,7 @@ type streamer struct {
 func (s *streamer) Write(data []byte) (int, error) {
 	n, err := s.Demuxer.Write(data)
 	if err == nil {
+		s.in.counters = s.Counters()
 		s.in.stream(s.PictureBegun())
 	}
 	return n, err

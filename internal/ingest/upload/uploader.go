@@ -1,25 +1,24 @@
 package upload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 const (
 	// The history outlives its broadcast, since retries come when a broadcast has broken off. It goes historyAge after its last upload.
 	historyAge = 2 * time.Minute
-	// historyBytes covers a full history, and the one before it.
-	historyBytes = 2 * rememberedUploads * 512
+	// historyBytes covers a full history.
+	historyBytes = rememberedUploads << 10
 	// lastUpload is how long a gateway that stops waits for the rest of an upload that it has begun to list. Its last segment then has its 6 s.
 	lastUpload = 5 * time.Second
 )
@@ -33,29 +32,40 @@ type uploader struct {
 	// holders counts requests, the broadcast and the history. The server's lock guards it.
 	holders int
 	turns   reorderBuffer
-	senders senders
-	// contestant is closed when the last upload that had to wait for another sender is done. They keep their order.
-	contestant atomic.Pointer[chan struct{}]
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
 
-	mu        sync.Mutex
+	mu        lock
 	broadcast *ingest.Broadcast
 	history   history
 	// head is set while the broadcast has only the start of the next upload.
 	head *headStart
 	// held is the history's memory, and expiry its timer, or nil while it is empty.
-	held      *budget.Hold
-	expiry    *time.Timer
-	lastTaken time.Time
-	lastName  segment.Upload
-	// lastFile is the last that was taken, and lastOffered may have been refused since.
-	lastFile, lastOffered *file
-	offeredAt             time.Time
-	// lastBroadcast is the number of the newest that it has had.
+	held    *budget.Hold
+	expiry  *time.Timer
+	offered time.Time
+	// lastBroadcast is the number of the last that it has closed, and begun counts them all.
 	lastBroadcast uint64
-	// turnedAway says that the newest upload was refused as unplayable, or as another sender's.
-	turnedAway atomic.Bool
+	begun         int
+	// contested is when the group last doubted or refused a file.
+	contested time.Time
+	// unplayable says that the newest upload was refused as such, and so unknown to the group, and turnedAway that it was or got 409.
+	unplayable, turnedAway atomic.Bool
+}
+
+// A lock is a mutex that may be held for seconds, as while a long upload is cut at its own pace.
+type lock chan struct{}
+
+func (l lock) Lock()   { l <- struct{}{} }
+func (l lock) Unlock() { <-l }
+
+func (l lock) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
 }
 
 func (u *uploader) channel() string { return ingest.ChannelOf(u.key) }
@@ -67,7 +77,7 @@ func (s *Server) holdUploader(key string) *uploader {
 	defer s.mu.Unlock()
 	u := s.uploaders[key]
 	if u == nil {
-		u = &uploader{server: s, key: key, held: s.Memory.Hold(ingest.ChannelOf(key))}
+		u = &uploader{server: s, key: key, mu: make(lock, 1), held: s.Memory.Hold(ingest.ChannelOf(key))}
 		s.uploaders[key] = u
 	}
 	u.holders++
@@ -101,105 +111,87 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	if in.hash, err = in.read(body, held, memory.Hold(u.channel())); err != nil {
 		return reply{}, err
 	}
+	turn.hasCome()
 	in.uploaded, in.unread = time.Now(), u.server.Unread(request.Came)
-	file := in.file()
-	how, first := u.foresee(file)
-	restarted := false
-	if first || how == repeated || how == late {
-		// A lower number may be an encoder's first since its restart, and then this is no retry.
-		turn.waitForLower()
-		was := how
-		if how, first = u.foresee(file); how != was && was != inOrder {
-			in.uploaded = time.Now()
-		}
-	}
-	if first || how == late || how == renumbered {
-		// Without the group's word, one that is not late goes on to a Start, which asks again.
-		switch err := in.recall(turn.stepAside); {
-		case how == late && errors.Is(err, playlist.ErrConflict): // Its number was taken at another gateway, with other bytes.
-			how, restarted = renumbered, true
-		case settled(err), err != nil && how == late:
-			return in.answerBy(err)
-		}
-	} else if how == repeated {
-		if listed := in.listedElsewhere(turn.stepAside); listed != nil {
-			return in.answerBy(listed)
-		}
-	}
-	if turn.rejoin(); u.senders.isRival(file.sender, file.seq) {
-		turn.wait() // One that has only overtaken its own sender's must not be taken for the rival's.
-		file.skips = turn.skips() && (u.senders.pastFormer(file) || errors.Is(in.recall(func() {}), playlist.ErrFenced))
-	}
-	if wait := u.senders.contest(file, how); wait != nil {
-		turn.stepAside() // The other sender's next upload must not wait for this one.
-		done := make(chan struct{})
-		defer close(done)
-		if before := u.contestant.Swap(&done); before != nil {
-			<-*before
-		}
-		if err := wait(); err != nil {
-			return reply{}, err
-		}
-		turn.rejoin()
-		in.uploaded = time.Now()
-	}
 	turn.wait()
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	replaced := in.leaveStale()
-	how, earlier := u.classify(in.uploadID)
-	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
-	switch {
-	case replaced && how != inOrder, restarted && how == late:
-		how = renumbered
-	case replaced:
-	case how == repeated && (superseded || !earlier.void(!u.running())):
-		return reply{earlier, true, superseded, earlier.use()}, nil
-	case how != repeated && in.given != nil && in.given != u.head:
-		return reply{}, tooLate(in.seq, "was taken only in part")
-	case how == late:
-		return reply{}, tooLate(in.seq, "is not listed whole")
-	case how == inOrder && u.running() && !u.history.expects(in.seq):
-		// It would join the broadcast unasked, though it may be from a sender that this gateway has not seen replaced.
-		if err := in.recall(func() {}); errors.Is(err, playlist.ErrFenced) {
-			u.senders.withdraw(file)
-			return reply{}, err
+	for until, waited, sorted := time.Now().Add(askFor), false, false; ; {
+		w, known := in.ask()
+		if (known || settled(w.err)) && !sorted {
+			// A lower number may be an encoder's first since its restart, and then this is no retry.
+			if sorted = true; turn.waitForLower() {
+				continue
+			}
+		}
+		if w.err == nil && (waited || !w.Joins || turn.skips()) {
+			turn.waitForLower()
+		}
+		if w.err == nil && waited {
+			in.released = time.Now()
+		}
+		r, err := in.obey(w, request, turn, body.bytes)
+		if errors.Is(err, errOutdated) {
+			continue
+		} else if !undecided(err) || time.Now().After(until) {
+			return r, err
+		}
+		turn.stepAside() // The other sender's next upload must not wait for this one.
+		time.Sleep(askEvery)
+		turn.rejoin()
+		waited = waited || errors.Is(err, playlist.ErrUnsure)
+	}
+}
+
+var errOutdated = errors.New("a broadcast has begun here since the playlist group was asked")
+
+// obey takes an upload or answers it, by the group's word.
+func (in *incoming) obey(w word, request ingest.Request, turn *turn, bytes int) (reply, error) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if w.begun != in.begun {
+		return reply{}, errOutdated
+	}
+	replaced := in.leaveStale(w)
+	earlier, newest := in.history.find(in.uploadID), in.history.newest()
+	// Only the group knows whether a first upload begins its film again, or whether one that failed here is listed even so.
+	if earlier != nil && !replaced && (in.uploadID != in.history.first || w.Joins || settled(w.err)) {
+		superseded := earlier != newest.answer || in.head != nil
+		listedElsewhere := earlier.failed() && errors.As(w.err, new(*playlist.ListedUpload))
+		if !listedElsewhere && (superseded || !earlier.void(!in.running())) {
+			return reply{earlier, true, superseded, earlier.use()}, nil
 		}
 	}
-	a, err := u.add(request, in, how)
-	if u.lastOffered, u.offeredAt = file, time.Now(); err != nil {
-		if errors.Is(err, playlist.ErrFenced) {
-			u.senders.withdraw(file)
+	switch {
+	case in.head.resumes(in):
+		w.Joins = true
+	case w.err != nil:
+		if !settled(w.err) {
+			in.contested = time.Now()
 		}
-		return in.answerBy(err)
+		return in.answerBy(in.blame(w.err))
+	case replaced:
+		w.Joins = false
+	case in.given != nil:
+		return reply{}, tooLate(in.seq, "was taken only in part")
+	case w.Joins && in.seq < newest.seq:
+		return reply{}, tooLate(in.seq, "is not listed whole")
+	}
+	a, err := in.add(request, w.Joins)
+	if in.offered = time.Now(); err != nil {
+		return in.answerBy(in.blame(err))
+	}
+	if !w.Joins {
+		in.history.clear()
 	}
 	turn.pass()
-	u.program.Store(uint32(in.followed))
-	go u.reserve(a, body.bytes)
-	u.history.add(how, pastUpload{in.uploadID, a})
-	u.lastTaken, u.lastName, u.lastFile = time.Now(), in.name(), file
+	in.program.Store(uint32(in.followed))
+	go in.reserve(a, bytes)
+	in.history.add(in, a)
 	return reply{answer: a, close: a.use()}, nil
-}
-
-func (u *uploader) classify(id uploadID) (arrival, *answer) {
-	return u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
-}
-
-// foresee returns how a file would arrive if it had its turn now, and whether none has been taken here.
-func (u *uploader) foresee(f *file) (how arrival, first bool) {
-	if u.senders.follows(f) {
-		return inOrder, false
-	}
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if first = len(u.history.taken) == 0; !first {
-		how, _ = u.classify(f.uploadID)
-	}
-	return how, first
 }
 
 // afterUpload notes a refusal, and lets a gateway that is stopping go on if it has waited for this upload.
 func (u *uploader) afterUpload(in *incoming, refusal error) {
+	u.unplayable.Store(errors.Is(refusal, ingest.ErrMalformed))
 	turnedAway := errors.Is(refusal, ingest.ErrMalformed) || refusal != nil && ingest.Status(refusal) == http.StatusConflict
 	if u.turnedAway.Store(turnedAway); refusal == nil && u.server.uploading.Err() == nil {
 		return
@@ -221,43 +213,36 @@ func (u *uploader) stopIfDraining() {
 	}
 }
 
-// add gives the broadcast all of an upload that it does not have yet.
-func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answer, error) {
-	if err := u.remember(); err != nil {
+// add gives the broadcast all of an upload that it does not have yet. One that does not join it begins another.
+func (in *incoming) add(request ingest.Request, joins bool) (*answer, error) {
+	if err := in.remember(); err != nil {
 		return nil, err
 	}
-	if u.head.resumes(in) {
-		return u.finishHead(in), nil
+	if in.head.resumes(in) {
+		return in.finishHead(), nil
 	}
-	if cause := context.Cause(u.server.uploading); cause != nil {
+	if cause := context.Cause(in.server.uploading); cause != nil {
 		return nil, cause
 	}
-	// Another numbering is another sender, and only the playlist group can say whether it may have the channel.
-	if !u.running() || how == renumbered {
-		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
-		request.LengthMs = uint32(min(max(in.upload.Span(), 0), playlist.OffAir).Milliseconds())
-		request.GoesOn = u.lastOffered != nil && in.file().continues(u.lastOffered)
-		// The next number on another clock is an encoder that has restarted elsewhere.
-		if file := in.file(); how == inOrder && file.after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
-			request.After, request.Prompt = u.lastName, file.seq == u.lastFile.seq+1 && time.Since(u.lastTaken) < file.length+dueSlack
-		}
-		if err := u.server.PreviewUpload(context.Background(), &request, &in.upload); err != nil {
+	if !in.running() || !joins {
+		request.File, request.Follows = in.file(), in.newestBroadcast()
+		if err := in.server.PreviewUpload(context.Background(), &request, &in.upload); err != nil {
 			return nil, err
 		}
-		if err := u.begin(request); err != nil {
+		if err := in.begin(request); err != nil {
 			return nil, err
 		}
 	}
-	u.dropHead()
-	a := newAnswer(u.channel(), in.whole, u.server.Memory.Hold(u.channel()))
-	u.broadcast.Follow(a.follow)
-	in.cut(u.broadcast, 0, a)
+	in.dropHead()
+	a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
+	in.broadcast.Follow(a.follow)
+	in.cut(in.broadcast, 0, a)
 	return a, nil
 }
 
 // cut gives a broadcast the upload's frames from an index on.
 func (in *incoming) cut(b *ingest.Broadcast, from int, a *answer) {
-	err := b.AddUpload(&in.upload, in.name(), from, in.uploaded, in.unread)
+	err := b.AddUpload(&in.upload, in.name(), from, cmp.Or(in.released, in.uploaded), in.unread)
 	a.seal(err, func(segments int) func() { return in.record(b.Number(), segments) })
 }
 
@@ -290,13 +275,13 @@ func (u *uploader) remember() error {
 func (u *uploader) forget() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if left := historyAge - time.Since(u.offeredAt); left > 0 {
+	if left := historyAge - time.Since(u.offered); left > 0 {
 		u.expiry.Reset(left)
 		return
 	}
 	u.dropHead()
-	u.history.dropRenditions(0)
-	u.history, u.expiry = history{}, nil
+	u.history.clear()
+	u.expiry = nil
 	u.held.Release()
 	u.release()
 }
@@ -327,6 +312,7 @@ func (u *uploader) begin(request ingest.Request) error {
 		_ = u.close()
 	}
 	u.broadcast = b
+	u.begun++
 	release := context.AfterFunc(s.uploading, func() {
 		late := time.AfterFunc(lastUpload, func() { b.Stop(ingest.ErrStopping) })
 		context.AfterFunc(b.Context(), func() { late.Stop() })
@@ -360,10 +346,13 @@ func (u *uploader) close() error {
 // end closes the playlist after a sender's upload of this number, which is negative if the sender named none.
 func (u *uploader) end(sender string, last int64, came ingest.Arrival) error {
 	turn := u.turns.join(last + 1)
+	turn.hasCome()
 	turn.wait()
+	turn.stepAside()
+	turn.waitForLower()
 	turn.leave()
-	if last >= 0 && !u.senders.awaitEnd(sender, last) {
-		return errNotOnAir
+	if err := u.mayClose(sender, last); err != nil {
+		return err
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -375,10 +364,6 @@ func (u *uploader) end(sender string, last int64, came ingest.Arrival) error {
 	if !running || errors.Is(err, playlist.ErrFenced) {
 		_ = u.close()
 		err = u.endElsewhere(last, came)
-	}
-	if err == nil || running {
-		u.history.ended = true
-		u.senders.end()
 	}
 	return err
 }

@@ -149,18 +149,21 @@ type Start struct {
 	Sender  playlist.Sender
 	// Connected is when the sender did. Zero is now.
 	Connected time.Time
-	// Upload is the file that it begins with, if any.
-	Upload     playlist.Upload
-	UploadHash uint64
+	// File is the upload that it begins with, if any.
+	File *playlist.File
 }
 
 // Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playlist.ErrFenced if a later
-// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Recall for an upload that has a place.
+// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Attribute for an upload.
 func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
-	result, err := c.call(ctx, playlist.Command{
+	cmd := playlist.Command{
 		Op: playlist.OpStart, Channel: channel, Nonce: s.Nonce, Session: s.Session, Ladder: s.Ladder, Announce: c.Announce, LeastNumber: c.LeastBroadcast,
-		Sender: s.Sender, Ingested: c.reading(cmp.Or(s.Connected, time.Now())), Upload: s.Upload, UploadHash: s.UploadHash,
-	})
+		Sender: s.Sender, Ingested: c.reading(cmp.Or(s.Connected, time.Now())),
+	}
+	if f := s.File; f != nil {
+		cmd.Upload, cmd.UploadHash, cmd.Marks = f.Upload, f.Hash, f.Marks
+	}
+	result, err := c.call(ctx, cmd)
 	if result.Listed != nil {
 		err = result.Listed
 	}
@@ -173,14 +176,22 @@ func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64,
 	return err
 }
 
-// Recall returns nil for an upload that has no place in the playlist. Otherwise its error is a *playlist.ListedUpload,
-// playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate for one that will never be listed whole.
-// It is playlist.ErrConflict if the uploader on air has used that number for other bytes.
-func (c *Client) Recall(ctx context.Context, channel string, u playlist.Upload, hash uint64) error {
-	result, err := c.call(ctx, playlist.Command{Op: playlist.OpRecall, Channel: channel, Upload: u, UploadHash: hash})
+// Attribute says whose an upload is, which came then. Its error is nil if that may be listed. For one that has a place in the playlist it is a
+// *playlist.ListedUpload, playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate if it will never be listed whole.
+// For another sender's it is playlist.ErrFenced, playlist.ErrConflict or playlist.ErrAlike, and playlist.ErrUnsure until that shows.
+func (c *Client) Attribute(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
+	result, err := c.call(ctx, playlist.Command{Op: playlist.OpAttribute, Channel: channel, Upload: f.Upload, UploadHash: f.Hash, Marks: f.Marks, Ingested: c.reading(came)})
 	if result.Listed != nil {
 		err = result.Listed
 	}
+	return result.Attribution, err
+}
+
+// AttributeEnd is Attribute for a closing playlist, whose last file has this number and mark of its name.
+func (c *Client) AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error {
+	_, err := c.call(ctx, playlist.Command{
+		Op: playlist.OpAttribute, Channel: channel, Closing: true, Upload: playlist.Upload{Number: last, Sum: 1}, Marks: playlist.Marks{Name: name}, Ingested: c.reading(came),
+	})
 	return err
 }
 

@@ -49,7 +49,7 @@ func TestTheRetryOfAnUploadWaitsForAGatewayThatMayHavePaidForIt(t *testing.T) {
 			simnet.Test(t, func(t *testing.T) {
 				c, a, b := underOneLeader(t)
 				upload := playlist.Upload{Number: 7, Sum: 1}
-				start := Start{Nonce: [16]byte{1}, Ladder: proof.DefaultLadder(), Upload: upload, UploadHash: 1, Sender: playlist.Sender{LengthMs: 2000}}
+				start := Start{Nonce: [16]byte{1}, Ladder: proof.DefaultLadder(), File: &playlist.File{Upload: upload, Hash: 1}}
 				_, err := a.Start(a.ctx(), "c", start)
 				require.NoError(t, err)
 				require.NoError(t, a.Uploaded(a.ctx(), "c", 1, upload, 1, 1))

@@ -108,7 +108,7 @@ func (ch *channel) advance(now Time, shown func(*Entry)) bool {
 		ch.phase = silent
 	}
 	if len(ch.senders.fates) > 0 && ch.heard.Add(uploadMemory) <= now {
-		ch.senders = senders{}
+		ch.senders = senders{uploaders: slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(Silence) <= now })}
 	}
 	ch.expireLeases(now)
 	overdue := false

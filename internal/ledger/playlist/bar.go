@@ -37,7 +37,11 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended || bar.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if bar.Ends > ch.senders.ends {
-			if ch.sending(m.now) && !bar.Suspended { // After a suspension it may go on.
+			switch {
+			case bar.Suspended: // After that an uploader may go on.
+			case len(ch.senders.uploaders) > 0:
+				ch.senders.banish()
+			case ch.sending(m.now):
 				ch.senders.orderOff(m.now)
 			}
 			m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})

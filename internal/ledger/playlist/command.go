@@ -66,7 +66,7 @@ const (
 	OpNote
 	// OpUploaded says that a broadcast has cut all of an upload.
 	OpUploaded
-	// OpRecall asks what became of an upload.
+	// OpRecall changes nothing. Only the first logs of version 5 have it.
 	OpRecall
 	// OpFinish is End for an uploader that has no broadcast at this gateway. It names the last upload, if the uploader did.
 	OpFinish
@@ -78,6 +78,8 @@ const (
 	OpAnnounce
 	// OpForget passes on the money group's word that it has dropped a deleted channel, whose bar had fewer ends than this one.
 	OpForget
+	// OpAttribute asks whose an upload is, and what became of it if it is a retry.
+	OpAttribute
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -114,9 +116,12 @@ type Command struct {
 
 	// The upload that the broadcast begins with, or that the segment is a part of.
 	Upload Upload
-	// Start, Uploaded and Recall. UploadHash covers all of its bytes, and is not 0. Segments is how many Uploaded made of them.
+	// Start, Uploaded and Attribute. UploadHash covers all of its bytes, and is 0 while it is arriving. Segments is how many Uploaded made of them.
 	UploadHash uint64
 	Segments   uint32
+	// Start and Attribute. Closing asks about a closing playlist, whose last file has that number and name.
+	Marks   Marks
+	Closing bool
 	// Decide and Dispute. EarlierUploads is how many before that one have a part of the segment.
 	EarlierUploads uint8
 	// Bar and Forget.
@@ -173,7 +178,14 @@ func (cmd *Command) Fields(c *canon.Codec) {
 			canon.U64(c, &cmd.Displaces)
 		}
 		canon.U64(c, &cmd.LeastNumber)
+		if canon.U64(c, &cmd.UploadHash); cmd.Upload.Sum != 0 && !cmd.Sender.guessed {
+			cmd.Marks.Fields(c)
+		}
+	case OpAttribute:
+		cmd.Upload.Fields(c)
 		canon.U64(c, &cmd.UploadHash)
+		cmd.Marks.Fields(c)
+		c.Bool(&cmd.Closing)
 	case OpLease, OpNote, OpFinish:
 		cmd.Upload.Fields(c)
 	case OpUploaded, OpRecall:
@@ -284,7 +296,7 @@ func (cmd *Command) Valid() bool {
 		return cmd.Report.valid()
 	case OpTold:
 		return cmd.Report != nil
-	case OpUploaded, OpRecall:
+	case OpUploaded, OpRecall, OpAttribute:
 		return cmd.Upload.Sum != 0
 	case OpDispute, OpYield, OpAbort:
 		return cmd.Source != proof.Hash{}
@@ -350,8 +362,9 @@ type Result struct {
 	Refusal Refusal
 	// Broadcast answers Start.
 	Broadcast Broadcast
-	// Listed answers a Recall, or a Start in its place, if all of its upload is listed.
-	Listed *ListedUpload
+	// Attribution answers Attribute. So does Listed, and a Start too, if all of its upload is listed.
+	Attribution Attribution
+	Listed      *ListedUpload
 	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
@@ -373,6 +386,7 @@ type Result struct {
 func (r *Result) Fields(c *canon.Codec) {
 	canon.U8(c, &r.Refusal)
 	r.Broadcast.Fields(c)
+	r.Attribution.Fields(c)
 	canon.Optional(c, &r.Listed)
 	canon.Optional(c, &r.Entry)
 	c.Bool(&r.Reopened)

@@ -127,7 +127,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return Result{}
 	}
 	ch := m.channels[cmd.Channel]
-	if !ch.hasBroadcast() && cmd.Op != OpStart && cmd.Op != OpBar {
+	if !ch.hasBroadcast() && cmd.Op != OpStart && cmd.Op != OpBar && cmd.Op != OpAttribute {
 		return Result{Refusal: ErrUnknownChannel}
 	}
 	if ch == nil {
@@ -154,6 +154,8 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case OpUploaded:
 		return ch.noteWhole(cmd)
 	case OpRecall:
+		return Result{}
+	case OpAttribute:
 		return ch.inquire(m.now, cmd)
 	case OpFinish:
 		return m.finish(ch, cmd)
@@ -172,7 +174,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	}
 }
 
-// hasBroadcast is false for a channel that is unknown, or has only a bar.
+// hasBroadcast is false for a channel that is unknown, or has only a bar or uploaders.
 func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number > 0 }
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.

@@ -22,6 +22,8 @@ const (
 	ErrGap
 	ErrOnItsWay
 	ErrYields
+	ErrUnsure
+	ErrAlike
 )
 
 func (r Refusal) Error() string {
@@ -56,6 +58,10 @@ func (r Refusal) Error() string {
 		return "an upload is still on its way through another gateway; send this again"
 	case ErrYields:
 		return "another sender is on air, and this first segment is no cause to replace it; start with a later one"
+	case ErrUnsure:
+		return "it does not show yet whose the upload is; send it again"
+	case ErrAlike:
+		return "two senders are both refused, because nothing shows whose a file is"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

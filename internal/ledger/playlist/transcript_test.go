@@ -22,11 +22,11 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
 //	skip BROADCAST NEXT            lease, note, dispute, yield or abort BROADCAST POSITION HEADER
-//	bar ENDS                       whole BROADCAST SEGMENTS      recall      finish
+//	bar ENDS                       whole BROADCAST SEGMENTS      whose      closes      finish
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, prompt=1, goeson=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, released=1, and for elect, lost=GATEWAY
+// hash=N, clock=MS (of its file 0), name=N, host=N, key=N, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, released=1, and for elect, lost=GATEWAY
 // and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
@@ -85,16 +85,15 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd = startOf("c", words[1])
 		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
 		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), Ends: uint64(option["ends"])}
-		cmd.Sender.Yields, cmd.Sender.Gone, cmd.Sender.Prompt = option["yields"] == 1, option["gone"] == 1, option["prompt"] == 1
+		cmd.Sender.Yields, cmd.Sender.Gone = option["yields"] == 1, option["gone"] == 1
 		cmd.released, cmd.beforeV5 = option["released"] == 1, option["released"] == 1
-		cmd.Sender.LengthMs, cmd.Sender.GoesOn = uint32(option["ms"]), option["goeson"] == 1
-		if number, ok := option["after"]; ok {
-			cmd.Sender.After = Upload{uint64(number), uint32(option["sum"])}
-		}
 	case "whole":
 		cmd = Command{Op: OpUploaded, Channel: "c", Broadcast: uint64(number(words[1])), Segments: uint32(number(words[2]))}
-	case "recall", "finish":
-		cmd = Command{Op: map[string]Op{"recall": OpRecall, "finish": OpFinish}[words[0]], Channel: "c"}
+	case "whose", "closes":
+		cmd = Command{Op: OpAttribute, Channel: "c", Closing: words[0] == "closes"}
+		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
+	case "finish":
+		cmd = Command{Op: OpFinish, Channel: "c"}
 	case "bar":
 		cmd = Command{Op: OpBar, Channel: "c", Bar: Bar{uint64(number(words[1])), option["suspended"] == 1, option["fresh"] == 1}}
 	case "end", "skip":
@@ -117,7 +116,9 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		}
 	}
 	if number, ok := option["upload"]; ok {
-		cmd.Upload, cmd.UploadHash = Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"])
+		cmd.Upload, cmd.UploadHash = Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"]*option["sum"])
+		first := Stamp((option["clock"] + number*option["ms"]) * 45)
+		cmd.Marks = Marks{Key: uint32(option["key"]), Name: uint32(option["name"]), Host: uint32(option["host"]), First: first, Last: first + Stamp(option["ms"]*45)}
 	}
 	r := l.apply(cmd).Results[0]
 	if cmd.Op == OpStart && r.Behind != 0 && option["waits"] == 0 {
@@ -126,13 +127,15 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	}
 	switch {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS", "UNSURE", "ALIKE"}[r.Refusal]
 	case r.Listed != nil:
 		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
 	case r.Behind != 0:
 		return fmt.Sprint("behind ", r.Behind)
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
+	case r.Attribution.Joins:
+		return "joins"
 	case r.Reopened:
 		return "reopened"
 	case r.Entry == nil:

@@ -61,11 +61,12 @@ func (l *leader) anyCommand(t *rapid.T) Command {
 	}
 	p := next - min(next, proof.Position(rapid.IntRange(0, 2).Draw(t, "back")))
 	cmd := l.openOf(name, broadcast, p, fmt.Sprint(p), rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), 0)
-	cmd.Op = rapid.OneOf(rapid.SampledFrom([]Op{OpStart, OpDecide}), rapid.Map(rapid.Uint8Range(1, 20), func(n uint8) Op { return Op(n) })).Draw(t, "op")
+	cmd.Op = rapid.OneOf(rapid.SampledFrom([]Op{OpStart, OpDecide, OpAttribute}), rapid.Map(rapid.Uint8Range(1, uint8(OpAttribute)+1), func(n uint8) Op { return Op(n) })).Draw(t, "op")
 	cmd.Ladder, cmd.Nonce[0], cmd.Announce = proof.DefaultLadder(), rapid.Byte().Draw(t, "nonce"), Announcement(rapid.IntRange(0, 2).Draw(t, "announce"))
 	cmd.Listing, cmd.Until = listingBy("gateway"), l.machine.Now()+30_000
 	cmd.Upload = Upload{Number: uint64(p), Sum: rapid.Uint32Range(0, 1).Draw(t, "sum")}
 	cmd.UploadHash, cmd.Segments = rapid.Uint64Range(1, 2).Draw(t, "hash"), 1
+	cmd.Marks = Marks{Name: rapid.Uint32Range(0, 1).Draw(t, "name"), First: Stamp(p * 90_000), Last: Stamp(p*90_000 + 90_000)}
 	cmd.Sender = Sender{UnreadMs: rapid.SampledFrom([]uint32{0, 0, 2000}).Draw(t, "unread"), Follows: rapid.Uint64Range(0, broadcast).Draw(t, "follows")}
 	cmd.Bar = Bar{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
 	if cmd.Upload.Sum == 0 {

@@ -51,7 +51,16 @@ func TestTheReleasedLogAndSnapshotAgree(t *testing.T) {
 
 // 21d8135 played each of its transcripts, and wrote its log and the snapshot after every step.
 func TestALogOfVersion4ReplaysToEachOfItsSnapshots(t *testing.T) {
-	packed, err := os.ReadFile("testdata/released-21d8135.gz")
+	replay(t, "testdata/released-21d8135.gz")
+}
+
+// 13baf367 did the same with its transcripts of uploaders, which it knew by their numbers.
+func TestAFirstLogOfVersion5ReplaysToEachOfItsSnapshots(t *testing.T) {
+	replay(t, "testdata/released-13baf367.gz")
+}
+
+func replay(t *testing.T, path string) {
+	packed, err := os.ReadFile(path)
 	require.NoError(t, err)
 	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
 	require.NoError(t, err)

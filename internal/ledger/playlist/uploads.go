@@ -32,7 +32,7 @@ func (u *Upload) Fields(c *canon.Codec) {
 	}
 }
 
-// A ListedUpload says that all of an upload is in the playlist. It is the error of a Start or a Recall that repeats it.
+// A ListedUpload says that all of an upload is in the playlist. It is the error of a Start or an Attribute that repeats it.
 type ListedUpload struct {
 	// Partial says that some of it lacks a rendition.
 	Partial bool
@@ -188,24 +188,6 @@ func (ch *channel) recall(cmd *Command) Result {
 		return Result{Refusal: ErrTooLate}
 	}
 	return Result{Listed: &ListedUpload{f.partial}}
-}
-
-// inquire runs Recall. A gateway that has had only an uploader's later files cannot tell by itself that a number is being used again,
-// or that it is just where an uploader that was replaced a moment ago left off.
-func (ch *channel) inquire(now Time, cmd *Command) Result {
-	run, number, r := ch.senders.run(), cmd.Upload.Number, ch.recall(cmd)
-	again, _ := ch.repeated(cmd)
-	theirs := func(o ousted) bool {
-		return (number == o.next || number == o.from && again != nil) && now < o.heard.Add(OffAir)
-	}
-	switch {
-	case r.Refusal != 0 || r.Listed != nil || len(run) == 0:
-	case number > run[len(run)-1].Number+1 && ch.sending(now) && slices.ContainsFunc(ch.senders.ousted, theirs):
-		r.Refusal = ErrFenced
-	case again == nil && slices.ContainsFunc(run, func(f fate) bool { return f.Number == number }):
-		r.Refusal = ErrConflict
-	}
-	return r
 }
 
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.

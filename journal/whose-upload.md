@@ -1,0 +1,53 @@
+# Whose an upload is
+
+The design behind several fixes. Model-run tests of the clients found the bugs, with plain ffmpeg and no fault.
+
+## How it showed
+
+- An uploader that staff had ended went on air again: once another had come and gone, when its successor paused for 4 s, or at once if it had dates in its names, one picture a second or two variants.
+- A restarted uploader that lost a file got 409 for the next, if its last run had stopped at that number.
+
+## Cause
+
+Two places each guessed whose a file was, and each saw half of the evidence. The gateway had names, addresses and timestamps, but only of the files that came to it, and only for two senders.
+The playlist group saw every gateway, but only numbers, and only of the files that a gateway let through. So its record of a refused uploader went stale.
+
+## Fix
+
+The gateway describes every file to the group, and does as it is told. The group keeps a trail for each of the last eight uploaders, on air or not, and puts each file on the trail that it continues.
+What happens to the file then depends only on that uploader's role: on air, waiting, replaced or ended. `uploaders.go` has all of it, and the gateway's `senders.go` and `twins.go` are gone.
+
+Timestamps are the main evidence. They cannot be all of it, because ffmpeg that is started twice makes the same numbers and timestamps twice. Where a file continues two trails, the group takes, in this order:
+
+1. A name, address, clock or continuity counter that only one of them has. A mark that a sender's own files do not keep, such as a dated name, counts for nothing.
+2. Being the very next file, at the same gateway. That counts for an uploader off the air only if it is still sending.
+3. Real time: a file cannot come before its sender can have made it.
+4. Waiting. If the file is not from the one on air, that will send its own.
+
+A file that plainly continues the gateway's own broadcast waits only 250 ms for the answer, so an outage of the ledger still leaves gaps. Starts in older logs replay by the old rules, in `upgrade_senders.go`.
+
+## What went wrong on the way
+
+The seeded test found all but the last.
+
+- With two uploaders off the air, a file that skipped a number went to the one heard last, and their trails merged. The other then looked new, and took the channel. They are now ranked by the same evidence.
+- A file waited for lower numbers before the group heard of it. Behind a sender that streams its files, there is always one, so it waited for ever. It now asks first.
+- Of two variants that waited for a dead encoder, whichever asked last won.
+- Numbers that are the time of day never follow each other, so every such file looked like a new sender's.
+- The test hung, since a goroutine that waits for a mutex stops the simulated clock.
+- An existing test has a second encoder begin at just the first one's next file. That is taken for a move, so the first must be known as replaced when its own file of that number comes.
+
+## Tests
+
+`TestOnlyTheUploaderOnAirIsListedAndLosesNothing`, in `internal/ingest`, plays seeded stories on real gateways' upload servers and a real group, and knows who sent each file. The old design gave wrong answers in 47 of its 60 stories, and this one in none of 900.
+In `e2e`: the four tests of `TestAnEndKeepsAnUploaderOff`, and `TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast`. `TestAFirstLogOfVersion5ReplaysToEachOfItsSnapshots` has the old logs.
+
+## Cost
+
+Each upload is one more command in the playlist log, in place of a read, and a streamed one is two. A file that waits asks five times a second. A channel's state grows by about 100 bytes for each uploader.
+The command `Attribute` is new, and a Start, its result and the snapshot have new fields, so gateways and ledger nodes must be of the same build.
+An uploader that is waiting for the channel when staff end the broadcast is ended too.
+
+## What cannot be told
+
+An encoder that restarts and keeps both its numbers and its clock is the same uploader. One that was replaced, and returns just when and where its successor's next file is due while that one pauses, is taken for it.
