@@ -50,7 +50,9 @@ type agent struct {
 	banned func()
 	// firstRuns has, by offer, the output of each dispute whose second run has yet to end.
 	firstRuns sync.Map
-	habit     habit
+	// unanswered has the record.TaskKey of each task for which nothing has been sent yet, on any link.
+	unanswered sync.Map
+	habit      habit
 
 	mu       sync.Mutex
 	random   *rand.Rand

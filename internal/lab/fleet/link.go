@@ -140,6 +140,7 @@ func (l *link) noteAssign(assign *work.Assign) {
 		for _, claim := range t.Claims {
 			e.Claims = append(e.Claims, record.Claim{Worker: claim.Worker, Output: claim.Output})
 		}
+		l.agent.unanswered.Store(e.TaskKey, nil)
 		l.agent.record.Write(e)
 	}
 }
@@ -161,20 +162,21 @@ func (l *link) noteRepay(repay *work.Repay, now record.Time) {
 	l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
 }
 
-// Send records each task's answer once. Only an honest worker hands a result in again.
+// Send records each task's answer once. Only an honest worker hands a result in on a later link, where it may leave for the first time.
 func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	l.overstate(head)
 	switch head := head.(type) {
 	case *work.Decline:
-		if !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
+		if l.agent.unanswered.Delete(l.key(head.ID)); !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
 			l.noteDecline(head)
 		}
 	case *work.Result:
-		if !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
-			m = l.result(m, *head)
-		} else if l.agent.Strategy != scenario.Honest {
+		_, first := l.agent.unanswered.LoadAndDelete(l.key(head.ID))
+		if recalled := l.recalled.CompareAndSwap(uint64(head.ID), 0); recalled && l.agent.Strategy != scenario.Honest {
 			m = message{kind: work.KindDecline, head: &work.Decline{Load: head.Load, ID: head.ID, Cause: work.Cancelled}}
+		} else if first || !recalled {
+			m = l.result(m, *head)
 		}
 	}
 	if l.delayed == nil {
