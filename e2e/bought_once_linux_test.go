@@ -2,12 +2,17 @@ package e2e
 
 import (
 	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -92,4 +97,65 @@ func TestRepeatWithOtherBytesIsNotSplicedOntoTheFirst(t *testing.T) {
 		require.Zero(t, attempt.declined)
 	}
 	n.requireNobodyConvicted()
+}
+
+// withHeader adds a header to each request.
+type withHeader struct {
+	http.RoundTripper
+	name string
+}
+
+func (w withHeader) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(w.name, "1")
+	return w.RoundTripper.RoundTrip(r)
+}
+
+// Older publishers say so on every resend of a segment whose first gateway has died. See journal/bought-twice-after-a-death.md.
+func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatHasPaidForIt(t *testing.T) {
+	t.Parallel()
+	n, engine := startWithHeldEngine(t)
+	holder, next := n.Gateways[0], n.Gateways[1]
+	b, held := n.broadcaster("resent", holder), engine.hold("resent")
+	client := publisher.NewHTTPClient()
+	client.Transport = withHeader{client.Transport, "Tombola-Orphaned"}
+	resender, err := publisher.NewSender(publisher.SenderConfig{
+		Client: client, Network: n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel), Gateways: []string{next.URL()},
+	})
+	require.NoError(t, err)
+	s, sent := b.next(), time.Now()
+	var pushes sync.WaitGroup
+	pushes.Go(func() { s.pushTo(t, b.sender) })
+	<-held.reached
+	holder.Pause()
+	pushes.Go(func() { s.pushTo(t, resender) })
+	time.Sleep(time.Second)
+	bought, waited := n.attempts(next, "first"), time.Since(sent)
+	holder.Resume()
+	held.open()
+	pushes.Wait()
+	require.True(t, bought == 0 || waited > playlist.Deadline/2, "it was bought again within %s", waited)
+}
+
+func TestGatewayThatKnowsThatItCannotListPassesNoTrailerOn(t *testing.T) {
+	t.Parallel()
+	n, relay := startWithCuttableGateway(t, "h2")
+	log, g := n.logWork(), n.Gateways[0]
+	other := n.broadcaster("other", g)
+	a := log.beginOnce(n.broadcaster("ends", g), g)
+	relay.cut.Store(true)
+	var knows atomic.Bool
+	stop := repeat(t, 200*time.Millisecond, func() {
+		go other.next().pushTo(t, other.viaReporting(func(attempt publisher.Attempt) {
+			if attempt.Err != nil && strings.Contains(attempt.Err.Error(), "money group") {
+				knows.Store(true)
+			}
+		}, g))
+	})
+	eventually(t, "the gateway to miss the money group", knows.Load)
+	stop()
+	a.finish()
+	for _, attempt := range log.awaitAnswers(a.Channel, a.Position) {
+		require.True(t, attempt.trailer == nil || attempt.trailer.Hash != a.Hash, "its workers were given the trailer")
+	}
 }

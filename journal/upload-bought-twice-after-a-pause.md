@@ -19,4 +19,6 @@ A gateway could also have skipped an upload whose sender has hung up. But ffmpeg
 
 **What is left.** A gateway that stays silent for 3.5 s after its workers were given the upload still has it bought again, as for a publisher. Those workers have earned their pay, and their outputs lie in the frozen gateway's sockets.
 So one price is lost whatever the others do: they can buy the upload again, or leave a gap that was paid for. They buy it, since viewers then lose nothing.
+The next gateway could not list the first workers' outputs either. Their receipts are for a source that the frozen gateway signed, and it alone knows which jobs were to be checked, so each would have to run again as a check.
+P10 lets a gateway's death cost the segments in flight, and such a pause cannot be told from one.
 `TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain`, in `e2e`, shows it, and is marked as expected to fail.

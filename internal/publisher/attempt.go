@@ -180,9 +180,6 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 		if overdue := s.unanswered.Overdue(&o.name); overdue > 0 {
 			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
 		}
-		if o.orphaned.Load() {
-			req.Header[push.HeaderOrphaned] = []string{"1"}
-		}
 	}
 	if arriving {
 		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending, conn: conn}, nil }

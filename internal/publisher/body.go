@@ -25,8 +25,6 @@ type outgoing struct {
 	name   proof.Source
 	opened func()
 
-	// orphaned says that the connection has broken to a gateway that had the position.
-	orphaned atomic.Bool
 	// noted says that a gateway has been unavailable for it, and so may have started the deadline of its position.
 	noted atomic.Bool
 

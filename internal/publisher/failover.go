@@ -247,9 +247,6 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 		if broke {
 			r.forgetHome(i)
 		}
-		if broke && hadOpened {
-			r.request.segment.orphaned.Store(true)
-		}
 		// One that has kept a segment to its last moment was waiting out an outage that all of them have.
 		if broke || r.age() < resendFor {
 			r.leave(i)

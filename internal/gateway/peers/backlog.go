@@ -40,7 +40,7 @@ func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 // costs nothing, so it comes early. But in an outage that every gateway has, its sender would only ask them all, again and again.
 func (w *Watch) Turn(channel string, end time.Time) (wait time.Duration, err error) {
 	now := time.Now()
-	err = w.outage(channel, moneyQuiet, copyQuiet)
+	err = w.ShouldNotBuy(channel)
 	if now.Sub(end) >= playlist.Deadline && !w.Playlists.Down(channel) {
 		return 0, nil // It buys nothing, and opening it makes its gap.
 	} else if err != nil && (w.standing(channel).behind >= 0 || now.Sub(end) >= playlist.Deadline) {

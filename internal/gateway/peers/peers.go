@@ -175,6 +175,9 @@ func (w *Watch) InTouch(channel string) bool {
 	return w.Playlists.InTouch()[w.Playlists.Group(channel)] && w.since(&w.moneyHeard) <= moneyQuiet || w.standing(channel).behind < 0
 }
 
+// ShouldNotBuy says what a listing needs that does not answer just now, if anything.
+func (w *Watch) ShouldNotBuy(channel string) error { return w.outage(channel, moneyQuiet, copyQuiet) }
+
 // CannotList says why renditions that were bought could not be listed now, if the cause has outlasted an election and another gateway may do better.
 func (w *Watch) CannotList(channel string) error {
 	if w.standing(channel).behind < 0 {

@@ -8,8 +8,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,7 +28,7 @@ const (
 	lookEvery = 2 * segment.LongestChunkMs * time.Millisecond
 )
 
-var errUnsure = fmt.Errorf("%w: its position could not be confirmed", errWantsWhole)
+var errUnsure = fmt.Errorf("%w: its position could not be confirmed, or the gateway could not have listed it", errWantsWhole)
 
 // follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it gives the segment up.
 func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err error) {
@@ -113,7 +115,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 		return err
 	}
 	t.claim.End(&src.Trailer, t.sole())
-	if !t.claim.AwaitSure(ctx, src.Ingested.Add(playlist.Deadline-shortestCheck)) {
+	if !p.awaitListable(ctx, t, src.Ingested.Add(playlist.Deadline-shortestCheck)) {
 		return errUnsure
 	}
 	t.times.Confirmed = time.Now()
@@ -124,8 +126,21 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 	return nil
 }
 
+// awaitListable reports whether, by a deadline, the position is sure and all that a listing needs answers.
+func (p *Pipeline) awaitListable(ctx context.Context, t *transcoding, deadline time.Time) bool {
+	for t.claim.AwaitSure(ctx, deadline) {
+		if p.Peers.ShouldNotBuy(t.Header.Channel) == nil {
+			return true
+		} else if time.Now().After(deadline) || !pace.Sleep(ctx, retryEvery) {
+			break
+		}
+	}
+	return false
+}
+
 func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
 	t.input, t.source = src.Whole, src
+	t.bought.Store(wanted)
 	p.Fleet.End(&t.Segment, src, wanted)
 }
 
@@ -189,6 +204,8 @@ func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
 		if now.Err != nil || now.Trailer == nil && max(p.Awake()-seenAt, time.Since(end)) > senderGone+p.Grace() {
 			t.left.Store(true)
 			return errors.New("its sender has turned to that gateway")
+		} else if t.bought.Load() && now.Trailer != nil && time.Since(now.Trailer.Ingested) < playlink.KeptFor {
+			return nil // Its outage may end in time.
 		}
 		return p.letGo(in)
 	}

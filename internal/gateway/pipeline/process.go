@@ -65,7 +65,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	}
 	defer t.funds.Release()
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(t, a))
-	t.claim.Orphaned, t.claim.Upload = in.Orphaned, playlist.Upload(in.Upload)
+	t.claim.Upload = playlist.Upload(in.Upload)
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
 	if err != nil {
@@ -77,6 +77,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	in.Memory.PaidFor()
 	t.MayBuy, t.reopened = t.mayBuy, opened.Reopened
 	t.Resent = t.source != nil && t.exposed()
+	t.bought.Store(t.source != nil)
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
 	t.times.Leased = time.Now()

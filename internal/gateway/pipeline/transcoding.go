@@ -36,6 +36,8 @@ type transcoding struct {
 	times               status.Times
 	// left says that its sender has turned to another gateway, and closed that its workers were sent a trailer of this one's own.
 	left, closed atomic.Bool
+	// bought says that its workers may have its sender's trailer, and that this gateway still means to list it.
+	bought atomic.Bool
 	// end is when it ended, or else when it should have by its header.
 	end time.Time
 	// input is what the workers have been given. source is nil until the trailer.
@@ -103,6 +105,7 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 		case <-check.C:
 			if channel := t.Header.Channel; p.Peers.SentAway(channel) != nil && p.Peers.CannotList(channel) != nil {
 				abandoned = true
+				t.bought.Store(false)
 				p.Fleet.Abandon(&t.Segment)
 			} else if !t.in.Delegated && p.Peers.PassingOn() {
 				// Workers that were given it may only be unheard, and would be paid beside another gateway's.

@@ -87,7 +87,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	}
 	seg := ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
-		Began: b.firstFrame(r), Sole: func() bool { return b.sole }, Orphaned: r.Header[push.HeaderOrphaned] != nil,
+		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
 	}
 	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(b.sentMs)*time.Millisecond > staleAfter {
 		if noter, ok := s.Pipeline.(ingest.Noter); ok {

@@ -19,8 +19,6 @@ type caller struct {
 	writeBatcher *writeBatcher
 	conn         *transport.Conn
 	ref          ref
-	// orphaned is its request's.
-	orphaned bool
 }
 
 // tell leaves a frame for the write batcher's next round.

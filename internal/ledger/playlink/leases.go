@@ -31,7 +31,7 @@ type leases struct {
 // holders are the gateways, by their clocks.
 type holders interface {
 	// gone takes the position's deadline, if that is known.
-	gone(clock uint64, suspected bool, due time.Time) bool
+	gone(clock uint64, due time.Time) bool
 	ask(clock uint64, at place)
 }
 
@@ -74,7 +74,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 
 // tend reports whether a waiter has gone on.
 func (ls *leases) tend(now time.Time, at place, w *waiter) bool {
-	if ls.holders.gone(w.cmd.Displaces, w.orphaned, w.due) {
+	if ls.holders.gone(w.cmd.Displaces, w.due) {
 		ls.submit(w.caller, &w.cmd)
 		return true
 	}

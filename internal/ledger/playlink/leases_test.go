@@ -20,8 +20,8 @@ type fakeHolders struct {
 	asked  int
 }
 
-func (h *fakeHolders) gone(uint64, bool, time.Time) bool { return h.isGone }
-func (h *fakeHolders) ask(uint64, place)                 { h.asked++ }
+func (h *fakeHolders) gone(uint64, time.Time) bool { return h.isGone }
+func (h *fakeHolders) ask(uint64, place)           { h.asked++ }
 
 func TestAWaitForAPositionEnds(t *testing.T) {
 	began, at, second := time.Now(), place{"c", 7}, caller{ref: ref{ID: 2}}
@@ -130,27 +130,6 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 		a.freeze(true, c.hosts...)
 		b.open(source("c", 1, 1), time.Now())
 		require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
-	})
-}
-
-func TestASenderWhoseConnectionBrokeShortensTheWaitForASilentGatewayOnly(t *testing.T) {
-	simnet.Test(t, func(t *testing.T) {
-		c, a, b := underOneLeader(t)
-		a.start("c", 1)
-		src, end := source("c", 1, 0), time.Now().Add(time.Hour)
-		a.lease(src, end)
-		c.pin(a)
-		var silentFrom atomic.Pointer[time.Time]
-		time.AfterFunc(2*time.Second, func() {
-			silentFrom.Store(new(time.Now()))
-			a.freeze(true, c.hosts...)
-		})
-		claim := b.Claim(b.ctx(), new(src.Header()), end, nil)
-		claim.Orphaned = true
-		_, err := claim.Take(b.ctx())
-		require.NoError(t, err)
-		require.NotNil(t, silentFrom.Load())
-		require.Less(t, time.Since(*silentFrom.Load()), leastPatience)
 	})
 }
 

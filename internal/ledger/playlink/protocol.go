@@ -71,14 +71,11 @@ func (r *ref) Fields(c *canon.Codec) {
 type request struct {
 	ref
 	Command playlist.Command
-	// Orphaned is as in Claim.
-	Orphaned bool
 }
 
 func (r *request) Fields(c *canon.Codec) {
 	r.ref.Fields(c)
 	r.Command.Fields(c)
-	c.Bool(&r.Orphaned)
 }
 
 type reply struct {

@@ -22,8 +22,6 @@ const (
 	leastPatience, mostGrace = 300 * time.Millisecond, 2700 * time.Millisecond
 	// A gateway gets lateTimes its worst recent delay on top, as far as that is over usualDelay. Half of that is forgotten in halfLife.
 	lateTimes, usualDelay, halfLife = 4, 50 * time.Millisecond, 3500 * time.Millisecond
-	// suspectPatience is for a gateway whose sender has seen its connection break. A process that dies takes long to close its sockets, the oldest last.
-	suspectPatience = 5 * pulseEvery / 2
 	// pulseMargin leaves a pulse the time to reach the leader.
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
@@ -35,6 +33,9 @@ const (
 	// newcomerGrace lets the gateways find a node that has just started.
 	newcomerGrace = time.Second
 )
+
+// KeptFor is how long after its end a segment that may have been paid for stays with a gateway that is in trouble.
+const KeptFor = playlist.Deadline - takeoverTime
 
 // A lateness turns delays into the time that is added to leastPatience.
 type lateness struct {
@@ -150,13 +151,13 @@ func mayHavePaid(heard, due time.Time) bool {
 }
 
 // gone reports whether each of a gateway's links has closed, or has been silent for longer than the gateway asked and the position can wait.
-func (s *Server) gone(clock uint64, suspected bool, due time.Time) bool {
+func (s *Server) gone(clock uint64, due time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	links := s.byClock[clock]
 	if len(links) == 0 {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
-	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l, suspected, due) }) {
+	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l, due) }) {
 		return false
 	}
 	if l := links[0]; !l.conn.Heard().Equal(l.mourned) {
@@ -166,14 +167,11 @@ func (s *Server) gone(clock uint64, suspected bool, due time.Time) bool {
 	return true
 }
 
-func (v vigil) givesUp(l *gatewayLink, suspected bool, due time.Time) bool {
-	patience := leastPatience + l.grace()
-	if suspected {
-		patience = suspectPatience
-	} else if mayHavePaid(l.conn.Heard(), due) {
+func (v vigil) givesUp(l *gatewayLink, due time.Time) bool {
+	if mayHavePaid(l.conn.Heard(), due) {
 		return false
 	}
-	silent := func() bool { return v.silent(l.conn.Heard(), patience) }
+	silent := func() bool { return v.silent(l.conn.Heard(), leastPatience+l.grace()) }
 	// What is unread now, or was read meanwhile, ends the silence.
 	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
 }

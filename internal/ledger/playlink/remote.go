@@ -75,13 +75,13 @@ func (g *remote) send(kind transport.Kind, head canon.Value) {
 }
 
 func (g *remote) call(ctx context.Context, cmd *playlist.Command) (playlist.Result, error) {
-	result, _, err := g.timedCall(ctx, cmd, false)
+	result, _, err := g.timedCall(ctx, cmd)
 	return result, err
 }
 
 // timedCall also returns when the try that was answered had been sent.
-func (g *remote) timedCall(ctx context.Context, cmd *playlist.Command, orphaned bool) (playlist.Result, time.Time, error) {
-	c := &call{request: request{Command: *cmd, Orphaned: orphaned}, done: make(chan error, 1)}
+func (g *remote) timedCall(ctx context.Context, cmd *playlist.Command) (playlist.Result, time.Time, error) {
+	c := &call{request: request{Command: *cmd}, done: make(chan error, 1)}
 	if err := g.begin(c); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}

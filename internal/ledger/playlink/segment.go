@@ -29,9 +29,7 @@ const (
 // A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
 // Any goroutine may call it. All times must come from time.Now in this process.
 type Claim struct {
-	// Orphaned, which is set before any call, is the sender's word that its connection broke to a gateway that had the position.
-	Orphaned bool
-	// Upload, likewise, is the file that the segment is a part of, if any.
+	// Upload, which is set before any call, is the file that the segment is a part of, if any.
 	Upload playlist.Upload
 
 	client     *Client
@@ -135,7 +133,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	if !cmd.Valid() {
 		return Opened{}, playlist.ErrInvalid
 	}
-	result, asked, err := cl.group.timedCall(ctx, &cmd, cl.Orphaned)
+	result, asked, err := cl.group.timedCall(ctx, &cmd)
 	if err == nil && result.Entry == nil {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()

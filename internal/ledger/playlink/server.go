@@ -268,7 +268,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return nil
 		}
 		r.Command.Displaces = 0 // Only the leader says so.
-		g.proposer.submit(caller{s.writeBatcher, conn, r.ref, r.Orphaned}, &r.Command)
+		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)
 	case kindReadIndex, kindLeave:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)

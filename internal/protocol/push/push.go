@@ -19,8 +19,6 @@ const (
 	HeaderClock = "Tombola-Clock"
 	// HeaderOverdue is an optional position. All before it are over 6 s old, and some may have reached no gateway.
 	HeaderOverdue = "Tombola-Overdue"
-	// HeaderOrphaned is optional. It says that the connection broke to a gateway that had opened this segment's position.
-	HeaderOrphaned = "Tombola-Orphaned"
 	// HeaderProgress may be Opened or Answered, in a 102 Processing.
 	HeaderProgress = "Tombola-Progress"
 	// HeaderNextSign may come with Opened. It promises another sign in so many ms, though the trailer is not due yet.
