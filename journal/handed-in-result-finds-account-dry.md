@@ -16,6 +16,7 @@ The scheduler names all of its debts each second, and the payer gives back every
 |---|---|
 | Hold the price back in the account's open books | Those close within seconds when an account is poor, and a void slice comes back only if the draw falls on it |
 | Let the first ticket stand through its draw, since books can wait for voids | A worker would learn whether it had won before it handed anything in, and would transcode only the winners |
+| Let it stand, and hold only its book back until the result can no longer come | That too shows the worker its draw. And an account is usually dry only because its money is in such books, so it would be refused for 2 minutes more |
 | Pay from the reserve | That may be empty too, and must not pay for first jobs |
 | Draw all of a poor account's books 2 minutes later | Its void money would be locked for as long, and it would again be [refused with much unspent](refused-with-third-unspent.md) |
 | Cover results that wait for the allowance of one in 20 | They may be copies, and a copier could lock an account's money for an hour |

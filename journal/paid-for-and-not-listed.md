@@ -12,7 +12,7 @@
 
 That step of `sweep-bandwidth` is a fault of CPU more than of the link. With five cores it had no gap in four runs, and paid 1.05 to 1.15 times what it listed. With two, over 220 segments became gaps in each run, and it paid 3.3 to 6.1 times.
 
-**Why the rest stays.** Take two runs that are the same until a worker signs its result. In one, the ledger then pauses for 6 s. The gateway cannot tell them apart when it buys, so it buys in both or lists nothing in either.
+**Why the first loss stays.** Take two runs that are the same until a worker signs its result. In one, the ledger then pauses for 6 s. The gateway cannot tell them apart when it buys, so it buys in both or lists nothing in either.
 In the second, P2 forbids the listing, and P8 says that the worker is paid. So the broadcaster pays for a gap, unless someone else has money.
 
 | Considered | Why not |
@@ -22,7 +22,40 @@ In the second, P2 forbids the listing, and P8 says that the worker is paid. So t
 | List it late | That breaks P2 |
 | Refund the account from a fund of the network's | It is the only whole cure, and a new feature: the ledger has no such account |
 
-**Bound.** A gateway passes a trailer on only while it is [sure of the position](bought-twice-after-a-pause.md), and starts no job that cannot end in time. So a clean pause or cut costs the segments that were ending as it began, and those that are bought late as it ends.
-A machine that stays starved loses segments until admission has found the shortage. A gap costs what its listing would have, with its checks and hedges. The large ratios above come of listing little.
+## A trouble that lasts
 
-**Test.** `TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing`, in the scheduler, is marked as expected to fail.
+That argument covers only a trouble's onset. The gateway had no memory of its losses, so it went on buying for as long as the trouble lasted.
+
+**Fix.** The scheduler has a circuit breaker, in `breaker.go`. A segment is bought when its trailer leaves, and lost if it is not listed 6 s after its end. Nothing changes until the first loss, so a machine that is only busy has no new gap.
+After it, a segment is started, and its trailer is passed on, only on evidence: its channel's last listing, or one that another channel lends it, took under half of the time that is left. So must the queue of open purchases, at the present rate of listings.
+With no evidence, the gateway buys probes. A loss while tripped is a relapse. It doubles the margin, asks for fresher segments, and puts the next probe off by half of the trouble's length so far.
+
+The checker's network of 36 channels and four gateways ran on two cores. All its nodes shared one with ten busy loops, from 10 s to 70 s. Other work kept the machine's load near 150. The table has paid gaps, with segments listed in brackets, one run for each row.
+
+| Build | 10 s | 20 s | 30 s | 40 s | 50 s | 60 s | 70 s |
+|---|---|---|---|---|---|---|---|
+| Before | 57 (27) | 50 (2) | 79 (1) | 64 (4) | 68 (3) | 64 (2) | 8 (167) |
+| A breaker for each channel | 52 (31) | 15 (8) | 16 (29) | 18 (21) | 13 (11) | 8 (16) | 0 (189) |
+| One for the gateway, whose backoff any quick listing reset | 52 (26) | 8 (12) | 8 (8) | 10 (14) | 5 (17) | 6 (14) | 6 (136) |
+| With relapses, and the queue | 52 (36) | 1 (14) | 4 (22) | 1 (21) | 2 (14) | 3 (20) | 2 (174) |
+
+In the scheduler's simulation, 40 channels meet a ledger that lists nothing, or a quarter of them. From 20 s to 140 s into the trouble, 2,240 and 1,681 gaps were paid for. Now 7 and 0 are, and the slow ledger lists 692 segments where it listed 719.
+
+| What failed | Why |
+|---|---|
+| A breaker for each channel | Each lost up to four segments before it tripped, and admission and publishers kept bringing other channels. `sweep-bandwidth` on two cores bought as many gaps as before |
+| Evidence from a channel's own listing alone | A segment is bought 2 s after it is let in, so too many came in before any was slow |
+| A plain limit on open purchases | The oldest segment took each free place, with the least time left. The simulation lost 138 where it had lost none |
+| Binding every channel from the first loss | A channel whose source aborted every ffmpeg cost a new one its top renditions, which an older test caught. The breaker now widens from one channel to its account, and then to all |
+| Probes that ignored the queue | A stale one was lost, and the cycle began again |
+
+A probe could be free if it ran on a referee, or if a gateway rehearsed a copy and a commit. Neither shows whether workers' results come in time, so neither was built.
+
+**Bound.** A trouble costs the segments that are bought before its first loss is known: at most three for each channel. A backlog after a pause is such a trouble.
+While nothing can be listed, each gateway then loses one lowest rendition for each probe, at growing intervals of up to 21 s. Some probe must be paid for, since a trouble can begin at the trailer, and a gateway that never bought again would never recover.
+A machine that lists some segments quickly and stalls on others loses about one in ten of those that it still buys. Each stall is a new onset.
+
+**Cost.** After a long trouble, the first probe can come 15 s late, and channels come back over a few seconds. The first 8 listings of a channel that has had a loss must each take under 3 s, or it has gaps between them.
+Workers are not paid for the start of a segment whose trailer is held back. Each such segment follows a listing of its channel that was paid for, or a loan of evidence.
+
+**Tests.** `TestLastingTroubleCostsTheSegmentsInFlightAndAFewProbes` and the rest of `breaker_test.go`, in the scheduler. `TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing` is marked as expected to fail, for the first loss.

@@ -132,6 +132,10 @@ func (f *Fleet) Cause(seg *Segment) string {
 	switch load, lines := f.Load(), f.LineTrouble(); {
 	case seg.Failure != "":
 		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
+	case seg.HeldBack:
+		return "the gateway has lately been too slow to list what it paid for, so it did not buy this segment"
+	case seg.NoChecker:
+		return "its jobs must be checked, and the gateway has neither a referee nor a second operator's worker to do that"
 	case lines != "":
 		return "the gateway could not move it in time: " + lines
 	case seg.Cut > 0 && len(seg.Outputs)+seg.Cut == len(seg.Ladder):

@@ -178,6 +178,9 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		w.quietFrom, w.excused = s.now.Add(w.roundTrip+time.Duration(len(seg.input.Data))*time.Second/slowestBytesPerSecond), 0
 	}
 	w.attempts, seg.attempts, seg.history = append(w.attempts, a), append(seg.attempts, a), append(seg.history, a)
+	if why == purposeFirst {
+		seg.NoChecker = false
+	}
 	w.link.Queue(send)
 	for _, t := range a.tasks {
 		s.sample(t)
@@ -196,6 +199,7 @@ func (s *Scheduler) feed(a *attempt) {
 		s.noteQueue(a)
 		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
+		s.buy(seg)
 		a.sent(s.now, seg.input, true)
 		s.noteQueue(a)
 		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)

@@ -34,13 +34,16 @@ func TestFleetMovesToAnotherEngineInAnyOrder(t *testing.T) {
 func TestJobThatCannotBeCheckedOnItsEngineStartsAgainOnAnother(t *testing.T) {
 	w := newWorld(0, 0)
 	lone := w.join(Member{Operator: "lone", Engine: "old", Probation: 20}, false)
+	leaves := w.join(Member{Engine: "old"}, true)
 	w.run(TickEvery)
 	o := w.whole(0)
+	w.Disconnect(leaves.Worker)
 	w.join(Member{Operator: "other", Engine: "new"}, false)
 	referee := w.join(Member{Engine: "new"}, true)
 	w.run(2 * time.Second)
 	requireComplete(t, o)
 	require.Len(t, referee.history, 4, "no check is waived")
+	require.Len(t, lone.history, 4)
 	for _, task := range lone.history {
 		require.False(t, w.void[task.Pay])
 	}

@@ -31,6 +31,9 @@ type world struct {
 	stale, unlisted bool
 	sends           []func()
 	finished        []*outcome
+	// decide, if set, takes each segment that is done, in place of its listing. everyTick, if set, follows each tick.
+	decide    func(*outcome)
+	everyTick func()
 	// misstates says that a chunk's Ms need not be its bytes.
 	misstates bool
 	// expiry is that of the last attempt sent.
@@ -163,7 +166,9 @@ func (w *world) act() {
 		if o.done {
 			panic("a segment was done twice")
 		}
-		if o.done, o.wait = true, seg.age(w.clock); !w.unlisted {
+		if o.done, o.wait = true, seg.age(w.clock); w.decide != nil {
+			w.decide(o)
+		} else if !w.unlisted {
 			w.Listed(seg)
 		}
 	}
@@ -249,6 +254,9 @@ func (w *world) run(length time.Duration) {
 		w.At(w.clock)
 		w.Tick()
 		w.act()
+		if w.everyTick != nil {
+			w.everyTick()
+		}
 		w.arriving = slices.DeleteFunc(w.arriving, w.arrive)
 		for _, f := range w.fleet {
 			if !f.frozen && !f.unread && f.state != gone {

@@ -77,6 +77,8 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
 		return false
+	} else if s.holdsBack(seg) {
+		return false
 	}
 	from := 0
 	if why == purposeFirst {
@@ -212,6 +214,9 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		pool[i], pool[k] = pool[k], pool[i]
 		w := pool[i]
 		if !s.available(w) || room(w) < min(needed, w.load.Capacity) || !jobs[0].allows(w) {
+			continue
+		} else if why == purposeFirst && s.uncheckable(seg, w) {
+			seg.NoChecker = true
 			continue
 		}
 		some := w.share(jobs, why, room(w))

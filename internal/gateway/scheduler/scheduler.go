@@ -125,6 +125,7 @@ type Scheduler struct {
 
 	planner
 	caps
+	breaker
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
@@ -165,6 +166,7 @@ func (s *Scheduler) Tick() {
 		s.plannedAt = now
 		s.plan()
 	}
+	s.watchPurchases()
 	s.pump()
 	for _, seg := range s.segments {
 		if seg.stage == ended {

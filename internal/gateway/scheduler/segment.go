@@ -75,6 +75,8 @@ type Segment struct {
 	Attempts []Trace
 	// Failure is the last reason that a worker gave for failing on it.
 	Failure string
+	// HeldBack says that it was not bought, since nothing showed that it could be listed in time. NoChecker says that nobody could have checked it.
+	HeldBack, NoChecker bool
 
 	stage stage
 	// began orders the segments that wait. A newcomer's is put back.
@@ -92,6 +94,13 @@ type Segment struct {
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
+	// boughtAt is when its trailer first left, or zero. risked says that the breaker had tripped by then.
+	boughtAt time.Time
+	risked   bool
+	// thrifty says that it is a probe that may well be lost, and so keeps only its lowest rendition.
+	thrifty bool
+	// checksAll says that every job of it was to be checked from the start.
+	checksAll bool
 	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
 	proposed, gap bool
 	// damageDoubted says that a referee was asked whether its source is damaged.
@@ -122,9 +131,10 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	if seg.Newcomer {
 		seg.began = seg.began.Add(lateAfter)
 	}
+	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
 	jobs := make([]job, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent || s.now.Before(c.checkUntil)}
+		jobs[i] = job{seg: seg, profile: profile, check: seg.checksAll}
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
 	s.segments, seg.allJobs = append(s.segments, seg), slices.Clip(seg.jobs)
@@ -150,6 +160,7 @@ func (s *Scheduler) Input(seg *Segment, input segment.Prefix) {
 func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
 	if seg.stage == arriving {
 		seg.stage, seg.trailer, seg.unwanted = ended, trailer, !wanted
+		s.reconsider(seg)
 		s.Input(seg, input)
 		s.advance(seg)
 	}
@@ -181,12 +192,18 @@ func (s *Scheduler) Damaged(seg *Segment) {
 func (s *Scheduler) Listed(seg *Segment) {
 	seg.stage = listed
 	seg.markFetchable()
+	if len(seg.Outputs) > 0 {
+		s.noteListing(seg)
+	} else {
+		s.noteGap(seg) // Only what needs no worker was listed.
+	}
 }
 
 // Unlisted says that the segment has become a gap.
-func (*Scheduler) Unlisted(seg *Segment) {
+func (s *Scheduler) Unlisted(seg *Segment) {
 	seg.gap = true
 	seg.markUnfetchable()
+	s.noteGap(seg)
 }
 
 func (seg *Segment) markUnfetchable() {
@@ -258,7 +275,9 @@ func (seg *Segment) age(now time.Time) time.Duration {
 }
 
 func (s *Scheduler) finish(seg *Segment) {
-	seg.stage = done
+	if seg.stage = done; seg.HeldBack {
+		s.trippedUntil = s.now.Add(closesAfter)
+	}
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output

@@ -164,7 +164,7 @@ func TestOperatorThatWithholdsStrandsNoSegmentWhileOthersHaveRoom(t *testing.T) 
 func TestWorkersWhoArePaidForBothCopiesSpendTheBudgetForHedges(t *testing.T) {
 	t.Parallel()
 	w := warm(t, 20)
-	w.unlisted = true
+	w.listAfter(5 * time.Second)
 	all := w.offer(40, 30*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
 		for _, f := range w.fleet[:20] {
 			f.failures, f.ejectedUntil, f.crosses = 0, time.Time{}, true

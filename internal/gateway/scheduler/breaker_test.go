@@ -1,0 +1,183 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A ledger decides segments that are done in turn, and takes a time over each. One that it reaches too late is a gap.
+type ledger struct {
+	*world
+	each   time.Duration
+	freeAt time.Time
+	queue  []*outcome
+}
+
+func withLedger(w *world) *ledger {
+	l := &ledger{world: w}
+	w.decide = func(o *outcome) { l.queue = append(l.queue, o) }
+	w.everyTick = func() {
+		l.queue = slices.DeleteFunc(l.queue, func(o *outcome) bool {
+			switch {
+			case len(o.Outputs) == 0 || o.age(w.clock) >= gapAfter:
+				w.Unlisted(o.Segment)
+			case l.each < gapAfter && !w.clock.Before(l.freeAt):
+				w.Listed(o.Segment)
+				l.freeAt = w.clock.Add(l.each)
+			default:
+				return false
+			}
+			return true
+		})
+	}
+	return l
+}
+
+// listAfter lists every segment that long after its end, but for those of channels whose names begin with "lost".
+func (w *world) listAfter(wait time.Duration) {
+	var queue []*outcome
+	w.decide = func(o *outcome) { queue = append(queue, o) }
+	w.everyTick = func() {
+		queue = slices.DeleteFunc(queue, func(o *outcome) bool {
+			due := o.age(w.clock) >= wait && !strings.HasPrefix(o.Header.Channel, "lost")
+			if due {
+				w.Listed(o.Segment)
+			}
+			return due
+		})
+	}
+}
+
+// paidGaps counts the segments that are gaps, though a ticket of theirs stands.
+func paidGaps(all []*outcome) (paid int) {
+	for _, o := range all {
+		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(func(t *task) bool { return t.pay != nil }) }) {
+			paid++
+		}
+	}
+	return paid
+}
+
+func listedWhole(all []*outcome) (whole int) {
+	for _, o := range all {
+		if o.stage == listed && len(o.Outputs) == len(o.Ladder) {
+			whole++
+		}
+	}
+	return whole
+}
+
+func TestLastingTroubleCostsTheSegmentsInFlightAndAFewProbes(t *testing.T) {
+	t.Parallel()
+	const channels, inFlight = 40, 40 * int(gapAfter/segmentTime)
+	for name, each := range map[string]time.Duration{"nothing is listed": time.Hour, "a quarter can be": 4 * segmentTime / channels} {
+		for _, arrival := range []string{"streamed", "whole", "new channels"} {
+			t.Run(name+", "+arrival, func(t *testing.T) {
+				t.Parallel()
+				w, sent := warm(t, 20), 0
+				submit := func(channel int, _ ...func(*outcome)) *outcome {
+					account := func(o *outcome) { o.Account = fmt.Sprint("account", channel%4) }
+					if sent++; arrival == "whole" {
+						return w.whole(channel, account)
+					} else if arrival == "new channels" {
+						channel += sent / (5 * channels) * channels
+					}
+					return w.stream(channel, account)
+				}
+				l := withLedger(w)
+				l.each = each
+				onset := w.offer(channels, 20*time.Second, submit)
+				rest := w.offer(channels, 2*time.Minute, submit)
+				l.each = 0
+				w.offer(channels, longestPause+2*gapAfter, submit)
+				after := w.offer(channels, 20*time.Second, submit)
+				w.run(segmentTime + gapAfter)
+
+				require.LessOrEqual(t, paidGaps(onset), 2*inFlight)
+				require.LessOrEqual(t, paidGaps(rest), 10, "of %d segments", len(rest))
+				if each < gapAfter {
+					require.Greater(t, listedWhole(rest), len(rest)/8, "it still lists half of what it can")
+				}
+				require.Equal(t, len(after), listedWhole(after))
+			})
+		}
+	}
+}
+
+func TestChannelsAreBackWithinSecondsOfAnOutage(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 100)
+	l := withLedger(w)
+	l.each = time.Hour
+	w.offer(200, 8*time.Second, w.stream)
+	l.each = 0
+	all := w.load(200, 20*time.Second)
+	require.Equal(t, len(all), listedWhole(all))
+}
+
+func TestSlowListingsHoldNothingBackUntilOneIsLost(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	w.listAfter(5 * time.Second)
+	requireComplete(t, w.load(40, time.Minute)...)
+}
+
+func TestLossesOfOneChannelOrAccountHoldNoOtherBack(t *testing.T) {
+	t.Parallel()
+	for account, channels := range map[string]int{"": 1, "another": 4} {
+		w := warm(t, 20)
+		w.decide = func(o *outcome) {
+			if o.Priority == 0 {
+				w.Listed(o.Segment)
+			}
+		}
+		lose := func(channel int, _ ...func(*outcome)) *outcome {
+			return w.stream(100+channel, func(o *outcome) { o.Account, o.Priority = account, 1 })
+		}
+		for channel := range 10 {
+			w.offer(channels, 10*time.Second, lose)
+			o := w.stream(200 + channel)
+			w.until(t, func() bool { return o.done })
+			requireComplete(t, o)
+			require.Less(t, o.wait, 300*time.Millisecond)
+		}
+		require.True(t, w.tripped())
+	}
+}
+
+func TestChannelThatIsSlowToTranscodeGoesOnThoughOthersHaveLosses(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	w.listAfter(3500 * time.Millisecond)
+	w.offer(4, 30*time.Second, w.stream)
+	for _, name := range []string{"lost1", "lost2"} {
+		w.whole(0, func(o *outcome) { o.Header.Channel = name })
+	}
+	requireComplete(t, w.load(4, 30*time.Second)...)
+}
+
+func TestSenderThatIsAlwaysLateComesBackAfterALastingTrouble(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	late := func(channel int, _ ...func(*outcome)) *outcome {
+		o := w.newSegment(channel, nil)
+		trailer := w.trailer(o)
+		trailer.Ingested = trailer.Ingested.Add(-3 * time.Second)
+		w.Submit(o.Segment, prefix(o.lastMs), trailer)
+		w.act()
+		return o
+	}
+	l := withLedger(w)
+	l.each = time.Hour
+	w.offer(1, time.Minute, late)
+	l.each = 0
+	w.offer(1, 2*time.Minute, late)
+	all := w.offer(1, 20*time.Second, late)
+	w.run(gapAfter)
+	require.Equal(t, len(all), listedWhole(all))
+}
