@@ -1,6 +1,6 @@
-# A leader whose link is full keeps the lead
+# A leader whose link was full kept the lead
 
-Found by a model-run check of clients' histories. It is still open, and `21d8135` has it too.
+Found by a model-run check of clients' histories. `21d8135` has it too.
 
 ## How it showed
 
@@ -9,18 +9,30 @@ Nothing was lost or answered wrongly.
 
 ## The cause
 
-Its heartbeats come late, but they come, so no follower stands. A leader compares its disk with its peers', and not its link.
+Its heartbeats came late, but they came, so no follower stood. A leader compared its disk with its peers', and not its link.
 
 ## The fix
 
-None yet. Counting the wait for a commit as a slow write was worked through on paper, and has three faults:
+A leader times rounds of heartbeats, one after another. Its link is full when three or more in a row, over 5 s, each take half a second. It then says so to its peers, and all put it last among those that may lead.
 
-- A handover needs a round trip within 0.4 s, which that link cannot make. The leader would have to step down instead, and leave its open commands in doubt.
-- Once it only follows, its link is no longer full, so it would be given the lead back within seconds. It needs a memory of minutes.
-- [The largest command on a slow link](large-command-causes-elections.md) looks the same, and would depose each leader in turn.
+The first idea was to count the wait for a commit as a slow write. That had three faults:
 
-Until then, stop such a node.
+| Fault | What is done instead |
+|---|---|
+| A handover needs a round trip within 0.4 s, which that link cannot make | When the handover fails, the leader steps down, if the others make a majority and its successor has not been found full too |
+| Once it only follows, its link is idle, so it would get the lead back within seconds | It is passed over for 5 minutes, and four times as long at each repeat |
+| [The largest command on a slow link](large-command-causes-elections.md) looks the same | A round begins only when the last has ended, so one command holds up one or two. If all links are full, each node hands over once, and then the groups stay |
+
+Saying that the node is not fit to lead would have needed no new field. But a leader whose disk hangs would then have had nobody to hand over to, for minutes.
+
+The same fault on real processes now lists 36 of 36 uploads, from 12 s into it.
 
 ## Test
 
-`TestScriptALeaderWhoseLinkIsFullHandsOver`, in `internal/raft/sim`, is marked as failing.
+`TestScriptALeaderWhoseLinkIsFullHandsOver`, the scripts in `links_test.go`, and the seeds of `TestNarrowLinks`, all in `internal/raft/sim`.
+
+## Cost
+
+Each group has up to four more heartbeats a second, in packets that are sent anyway. A hello has one more byte.
+Commands that are open when a leader steps down are in doubt, as in a crash. A link that stays too narrow is tried again after 5, 20 and 80 minutes and so on, at about 8 s of late commits each time.
+A snapshot that fills the leader's link can cause a handover too.

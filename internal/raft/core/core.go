@@ -83,6 +83,7 @@ type Core struct {
 	// next gathers while writing is at the disk.
 	writing, next *batch
 	disk          diskSpeed
+	congestion    congestion
 }
 
 type peer struct {
@@ -95,6 +96,7 @@ type peer struct {
 	// heard is the tick of the last hello; fitSince is when they began to say Fit without a break.
 	heard, fitSince   int
 	informed, fit     bool
+	congested         bool
 	followed          uint64
 	spreadRate, reach int
 	writeTicks        int
@@ -169,6 +171,7 @@ func (c *Core) greet() {
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
 		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: committed,
+		Congested: c.congested(),
 	}
 }
 
@@ -297,6 +300,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
+	p.congested = hello.Congested
 	c.want(hello.Wanted)
 	for i, committed := range hello.Committed[:min(len(hello.Committed), len(c.groups))] {
 		c.groups[i].hearOfCommit(committed)

@@ -61,6 +61,7 @@ type leadership struct {
 	// probed holds the followers that got an empty append in this tick.
 	probed map[uint64]bool
 	load   load
+	probe  probe
 	// passedTo says that the last leader chose this one.
 	passedTo bool
 	transfer
@@ -101,9 +102,7 @@ func (g *group) serve() {
 	}
 	// A leader that has just become the only member asks again for the reads that were waiting.
 	if len(l.readIndexes) > 0 || len(l.confirming) > 0 && len(g.membership.Members) == 1 {
-		l.reads++
-		l.confirming, l.readIndexes = append(l.confirming, pending{l.reads, l.readIndexes}), nil
-		g.raft.ReadIndex(g.readContext(l.reads))
+		g.confirm()
 	}
 	for len(l.commands) > 0 && l.transferee == 0 && g.lead == l {
 		g.propose()
@@ -117,6 +116,14 @@ func (g *group) serve() {
 	if len(l.proposed) == 0 {
 		g.passOn()
 	}
+}
+
+// confirm begins a round of heartbeats for the read index requests that wait, if any do.
+func (g *group) confirm() {
+	l := g.lead
+	l.reads++
+	l.confirming, l.readIndexes = append(l.confirming, pending{l.reads, l.readIndexes}), nil
+	g.raft.ReadIndex(g.readContext(l.reads))
 }
 
 func (g *group) propose() {

@@ -53,6 +53,8 @@ type Hello struct {
 	Blank bool
 	// Committed is the last entry that it has applied, in each group.
 	Committed []EntryID
+	// Congested says that its link was full when it last led.
+	Congested bool
 }
 
 // Fields implements canon.Value.
@@ -66,6 +68,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	canon.U32(c, &h.WriteTicks)
 	c.Bool(&h.Blank)
 	canon.List(c, &h.Committed, MaxGroups)
+	c.Bool(&h.Congested)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

@@ -24,6 +24,7 @@ func (g *group) tickLeader() {
 	l, now := g.lead, g.core.ticks
 	l.load.tick()
 	clear(l.probed)
+	g.tickProbe()
 	if g.drain(); g.lead != l {
 		return
 	}
@@ -37,6 +38,9 @@ func (g *group) tickLeader() {
 		}
 		g.followWanted()
 	case now-l.began > drainTicks+electionTicks: // Raft has given up by now.
+		if g.shouldStepDown() {
+			g.follow(g.state.Term + 1)
+		}
 		l.transfer = transfer{notUntil: now + retryTicks}
 	case now-l.began >= drainTicks:
 		g.passOn()
@@ -49,7 +53,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
 	var best uint64
-	for _, m := range g.candidates() {
+	for _, m := range c.congestedLast(g.candidates()) {
 		id := idOf(m.Name)
 		if id == c.id {
 			if !leaving && !c.disk.lagging && c.unreached < unreachedTicks {

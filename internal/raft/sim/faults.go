@@ -45,7 +45,14 @@ func (w *world) misbehave() {
 	if w.shape.restless {
 		mix = append(mix, w.changeMembers, w.changeMembers, w.changeMembers, w.loseDisk)
 	}
-	w.every(pick(w, 100*time.Millisecond, 250*time.Millisecond, 600*time.Millisecond), func() bool {
+	pace := pick(w, 100*time.Millisecond, 250*time.Millisecond, 600*time.Millisecond)
+	if w.shape.narrow {
+		pace *= 10
+		for _, h := range w.hosts {
+			h.queue = pick(w, 0, 600*time.Millisecond, time.Second, 3*time.Second)
+		}
+	}
+	w.every(pace, func() bool {
 		if !w.healed {
 			pick(w, mix...)()
 		}
@@ -260,6 +267,9 @@ func (w *world) tryChange(h *host, c *change) {
 func (w *world) heal() {
 	w.note("heal")
 	w.healed = true
+	for _, h := range w.hosts {
+		h.queue, h.queued = 0, 0
+	}
 	w.mendAll()
 	if len(w.hosts) == 5 && !w.reshaped && w.chance(0.5) {
 		w.dead = pick(w, w.hosts...)

@@ -19,6 +19,8 @@ type host struct {
 	syncTime     time.Duration
 	clockRate    float64
 	clockStopped bool
+	// queue is the most that its link holds packets up for while it leads, and queued how long it does now.
+	queue, queued time.Duration
 	// process is nil while the host is down.
 	*process
 }
@@ -68,6 +70,7 @@ func (h *host) start() {
 		if h.process != p {
 			return
 		}
+		h.fillLink()
 		if !p.paused && !h.clockStopped {
 			h.do((*core.Core).Tick)
 		}

@@ -29,6 +29,9 @@ func (w *world) send(from *host, p *core.Packet) {
 		w.note("snapshot sent", from, p.To)
 		from.later(w.upTo(50*time.Millisecond), func(c *core.Core) { c.SnapshotSent(p) })
 	}
+	if p.Hello != nil && p.Hello.Congested {
+		w.counts["congested"]++
+	}
 	for _, to := range w.hosts {
 		if to == from || p.To != "" && p.To != to.Name {
 			continue
@@ -48,7 +51,7 @@ func (w *world) send(from *host, p *core.Packet) {
 
 // deliver can bring a packet after both ends have restarted, which no real link would.
 func (w *world) deliver(from, to *host, data []byte) {
-	delay := w.upTo(healthyDelay + w.network.jitter)
+	delay := from.queued + w.upTo(healthyDelay+w.network.jitter)
 	if w.chance(w.network.late) {
 		delay = w.upTo(2 * time.Second)
 	}
@@ -59,6 +62,15 @@ func (w *world) deliver(from, to *host, data []byte) {
 			c.Receive(from.Name, p)
 		})
 	})
+}
+
+// fillLink lets a tick pass. A narrow link's queue grows while its host leads, and drains while it only follows.
+func (h *host) fillLink() {
+	if slices.ContainsFunc(h.status[:], func(s core.Status) bool { return s.Leader.Name == h.Name }) {
+		h.queued = min(h.queued+core.TickInterval/2, h.queue)
+	} else {
+		h.queued = max(h.queued-core.TickInterval, 0)
+	}
 }
 
 // isolate cuts some hosts off from the rest, in one direction or both.

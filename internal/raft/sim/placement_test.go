@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (h *host) stall(d time.Duration) {
@@ -83,10 +82,6 @@ func TestScriptAVoteThatHasSplitDoesNotSplitAgain(t *testing.T) {
 }
 
 func TestScriptALeaderWhoseLinkIsFullHandsOver(t *testing.T) {
-	const symptom = "the leader with the full link still leads"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	script(t, 3, func(w *world, hosts []*host) {
 		// Its packets wait in a queue that grows to 3 s, and none is lost.
 		began := w.now
@@ -99,7 +94,7 @@ func TestScriptALeaderWhoseLinkIsFullHandsOver(t *testing.T) {
 		for range 300 {
 			hosts[0].try()
 		}
-		require(!hosts[0].status[1].Leading, symptom)
+		require(!hosts[0].status[1].Leading, "the leader with the full link still leads")
 		w.network.withhold = nil
 	})
 }

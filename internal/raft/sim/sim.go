@@ -65,12 +65,15 @@ type Shape struct {
 	least, most int
 	// restless says that its members change in every run, and often.
 	restless bool
+	// narrow says that most links are too narrow to lead over, and that other faults leave them time to fill.
+	narrow bool
 }
 
 // The shapes.
 var (
-	Usual = Shape{first: []int{3, 3, 5, 5, 5}, least: 3, most: 6}
-	Small = Shape{first: []int{1, 2, 3}, least: 1, most: 3, restless: true}
+	Usual  = Shape{first: []int{3, 3, 5, 5, 5}, least: 3, most: 6}
+	Small  = Shape{first: []int{1, 2, 3}, least: 1, most: 3, restless: true}
+	Narrow = Shape{first: []int{3, 5}, least: 3, most: 6, narrow: true}
 )
 
 // Run plays one seed, and returns the first broken promise. It describes the run to trace, unless that is nil.

@@ -28,6 +28,8 @@ func TestSmallClusters(t *testing.T) {
 	playSeeds(t, Small, "empty disk", "old disk", "outgrown disk", "changed from 1 members", "changed from 2 members", "changed from 3 members")
 }
 
+func TestNarrowLinks(t *testing.T) { playSeeds(t, Narrow, "congested", "members changed", "old disk") }
+
 // playSeeds requires that each of the events came about in some run.
 func playSeeds(t *testing.T, shape Shape, events ...string) {
 	if *replay != 0 {
