@@ -1,6 +1,7 @@
 package raft_test
 
 import (
+	"context"
 	"net"
 	"slices"
 	"strings"
@@ -76,5 +77,25 @@ func TestALargeCommandOnASlowLinkCausesNoElection(t *testing.T) {
 		c.hosts[2].awaitServing()
 		c.hosts[1].stop()
 		c.commit(0, "after")
+	})
+}
+
+// At 400 kbit/s the snapshot takes over four minutes.
+func TestANodeWithAnEmptyDiskGetsASnapshotHoweverLongThatTakes(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1)
+		c.adjust = func(cfg *raft.Config) { cfg.SnapshotBytes = 1 << 10 }
+		c.start()
+		for range 14 {
+			c.commit(0, strings.Repeat("x", 1<<20))
+		}
+		c.commit(0, "last")
+		c.perByte = 20 * time.Microsecond
+		added := c.newHost()
+		added.start()
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		require.NoError(t, c.leader(0).AddMember(ctx, added.Member))
+		added.awaitLine(0, "last")
 	})
 }

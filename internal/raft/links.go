@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,8 +25,9 @@ const (
 	kindOpen transport.Kind = iota + 1
 	kindPing
 	kindPacket
-	// kindSnapshot is a link's only frame, so that a large snapshot holds up no heartbeat.
+	// kindSnapshot begins a link of its own, so that a large snapshot holds up no heartbeat. Its data follows as kindPart.
 	kindSnapshot
+	kindPart
 )
 
 const (
@@ -36,11 +36,10 @@ const (
 	pingInterval = 125 * time.Millisecond
 	// A link is dropped after silentPings of its own pings with nothing heard. After a partition,
 	// a new connection is much quicker than TCP's retries on the old one.
-	silentPings     = 16
-	snapshotTimeout = 2 * time.Minute
+	silentPings = 16
 )
 
-var limits = transport.Limits{Head: 1 << 30, Backlog: 256 << 20}
+var limits = transport.Limits{Head: 1 << 30, Payload: partBytes, Backlog: 256 << 20}
 
 // links carries packets between ledger nodes. Each dials all others, and any link serves both ways,
 // which lets a node that is not a member yet get its answers.
@@ -77,7 +76,7 @@ func (n *Node) Protocol() transport.Protocol {
 		case err != nil:
 			return err
 		case first.Kind == kindSnapshot:
-			return n.links.receive(conn.Peer().Name, first)
+			return n.links.receiveSnapshot(conn, first)
 		default:
 			return n.links.carry(conn)
 		}
@@ -200,6 +199,10 @@ func (l *links) receive(from string, frame transport.Frame) error {
 	if err := frame.Decode(p); err != nil {
 		return fmt.Errorf("from %s: %w", from, err)
 	}
+	return l.deliver(from, p)
+}
+
+func (l *links) deliver(from string, p *core.Packet) error {
 	if !l.node.event(func(c *core.Core) { c.Receive(from, p) }) {
 		return errors.New("this node has stopped")
 	}
@@ -219,26 +222,5 @@ func (l *links) send(p *core.Packet) {
 		if p.To == name || p.To == "" {
 			_ = conns[len(conns)-1].Send(kindPacket, p) // A broken link shows when it is read.
 		}
-	}
-}
-
-func (l *links) sendSnapshot(ctx context.Context, address string, p *core.Packet) {
-	defer l.node.event(func(c *core.Core) { c.SnapshotSent(p) })
-	conn, err := l.dial(ctx, address)
-	if err != nil {
-		return // redial has said why.
-	}
-	defer conn.Close()
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	defer context.AfterFunc(ctx, conn.Close)()
-	if err := l.node.disk.Fill(p.Snapshot()); errors.Is(err, os.ErrNotExist) {
-		return // Raft will send its successor.
-	} else if err != nil {
-		l.node.fail(err)
-		return
-	}
-	if conn.Peer().Name == p.To && conn.Send(kindSnapshot, p) == nil {
-		_, _ = conn.Next() // The receiver closes the link when it has the snapshot.
 	}
 }

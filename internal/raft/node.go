@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -317,6 +318,9 @@ func (n *Node) Backup() ([]byte, error) {
 			reads.Go(func() error { return n.disk.Fill(GroupID(g), &backup.Groups[g].Snapshot) })
 		}
 		if err := reads.Wait(); err == nil {
+			if slices.ContainsFunc(backup.Groups, func(s core.Saved) bool { return uint64(len(s.Snapshot.Data)) > math.MaxUint32 }) {
+				return nil, fmt.Errorf("%w: a backup holds up to 4 GiB for each group, and one has more", ErrRefused)
+			}
 			return backup.Encode(), nil
 		} else if !errors.Is(err, os.ErrNotExist) || attempt == backupAttempts {
 			return nil, err
