@@ -24,4 +24,4 @@ A release's line is told from the line that begins a life by its serial. A life 
 
 ## Cost
 
-A second restore no longer makes up for a release that came too soon, unless it is given only logs from before the first. The money snapshot and `RedoResponse` each have one more field.
+A second restore makes up for a release that came too soon only if `redo` is given `--reopen`, which it suggests. The first form of the fix had left no way back. The money snapshot and `RedoResponse` each have one more field.

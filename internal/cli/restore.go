@@ -17,6 +17,7 @@ import (
 type ledgerRedo struct {
 	Logs        []string `arg:"" name:"change-log" help:"The change logs of the ledger nodes from before the restore. Give all that are left." placeholder:"FILE"`
 	SkipMissing bool     `help:"Go on past changes that none of the files has."`
+	Reopen      bool     `help:"Also make what an earlier restore was released without, though people may have asked for it again."`
 	Access
 }
 
@@ -26,6 +27,8 @@ type redoResult struct {
 	// PassedOver counts those that were left out before an earlier release.
 	PassedOver int      `json:"passed_over"`
 	Problems   []string `json:"problems"`
+
+	canReopen bool
 }
 
 func (r redoResult) Print(w io.Writer) {
@@ -35,6 +38,9 @@ func (r redoResult) Print(w io.Writer) {
 	}
 	if r.PassedOver > 0 {
 		fmt.Fprintf(w, "Passed over, since an upgrade or a release went on without them: %d.\n", r.PassedOver)
+	}
+	if r.canReopen {
+		fmt.Fprintln(w, "If that release was a mistake, run this again with --reopen.")
 	}
 	fmt.Fprintln(w, "Nothing can be broadcast or withdrawn until you run `tombola ledger release`.")
 }
@@ -63,7 +69,11 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 		if len(reply.Lives) == 0 {
 			return errors.New("the ledger nodes run an earlier release, which cannot take this one's redo; run it with their program")
 		}
-		plan, err := changelog.Read(network.Key, reply, c.Logs...)
+		read := changelog.Read
+		if c.Reopen {
+			read = changelog.Reopen
+		}
+		plan, err := read(network.Key, reply, c.Logs...)
 		if err != nil {
 			return err
 		}
@@ -74,7 +84,7 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 		if err := playlink.CatchUp(ctx, network, ledger.ID, maps.Values(plan.Told), c.Timeout); err != nil {
 			return fmt.Errorf("telling the playlist groups what the webhook has heard: %w; run this again, which is safe", err)
 		}
-		result := redoResult{PassedOver: plan.Closed, Problems: []string{}}
+		result := redoResult{PassedOver: plan.Closed, canReopen: plan.CanReopen, Problems: []string{}}
 		for _, missing := range plan.Missing {
 			result.problem("Missing: %s", missing)
 		}

@@ -3,6 +3,8 @@ package ledger_test
 import (
 	"bytes"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -131,6 +133,28 @@ func TestAReleaseWaitsForARedoThatHasRunToItsEnd(t *testing.T) {
 	n.restore(backup, ".lost-with-its-logs")
 	n.run(0, "release", "--skip-redo")
 	require.False(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld)
+}
+
+func TestStaffCanGoBackOnAReleaseThatCameTooSoon(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
+	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
+	n.restore(backup, ".lost-0")
+	n.run(0, "release", "--skip-redo")
+	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 10}))
+	redo := func(flags ...string) string {
+		return n.run(0, slices.Concat([]string{"redo"}, flags, must(filepath.Glob(n.path("*.lost-*/changes.jsonl"))))...)
+	}
+	n.restore(backup, ".lost-1")
+	require.Contains(t, redo(), "--reopen")
+	require.EqualValues(t, 1_000_010, n.account().Deposit)
+	require.Contains(t, redo("--reopen"), "Changes redone: 1. Problems: 0.")
+	n.run(0, "release")
+
+	n.restore(backup, ".lost-2")
+	require.NotContains(t, redo(), "--reopen")
+	require.EqualValues(t, 1_000_011, n.account().Deposit, "the newest release counts")
 }
 
 func second[T any](_ T, err error) error { return err }

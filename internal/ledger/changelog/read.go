@@ -28,12 +28,23 @@ type Plan struct {
 	Forked []string
 	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
+	// CanReopen says that Reopen would take some of those.
+	CanReopen bool
 	// Told has what the webhook has taken: each channel's last start or end, and every conviction.
 	Told map[playlist.Told]playlist.Told
 }
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
 func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, error) {
+	return read(network, ledger, false, paths)
+}
+
+// Reopen is like Read, but takes what releases since the backup went on without. It is the way back from one that came too soon.
+func Reopen(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, error) {
+	return read(network, ledger, true, paths)
+}
+
+func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []string) (*Plan, error) {
 	lives := map[int64]*pb.Life{}
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
@@ -61,6 +72,9 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 	}
 	releases = slices.DeleteFunc(releases, func(c *pb.Change) bool { return wentBack(c) || forks.abandoned(c) })
 	past := pastOf(ledger, slices.MaxFunc(append(releases, ledger.Release), money.Order))
+	if reopen {
+		past = pastOf(ledger, nil)
+	}
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
@@ -69,7 +83,9 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 					forked[why+": "+Line(c)] = true
 				}
 			case id.life < past.before && !money.Has(past.kept[id.life], id.serial), wentBack(c):
-				closed[id] = true
+				if closed[id] = true; id.life >= ledger.ClosedBeforeUnixMs && !wentBack(c) {
+					plan.CanReopen = true
+				}
 			case wanted[id] == nil:
 				wanted[id] = c
 			case !proto.Equal(wanted[id], c):
