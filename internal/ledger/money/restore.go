@@ -49,6 +49,7 @@ func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawals
 	l.WithdrawalsHeld, l.Redone, l.Release, l.Stamps, l.PaidEarly = false, false, nil, nil, nil
 	if paused {
 		s.logLineage(false)
+		s.relockBonds()
 		s.recallBooks()
 		s.settleDue()
 	}

@@ -97,6 +97,17 @@ func (s *state) lockBond(w *worker) {
 	s.lock(&moneyv1.Unlock{Holder: &moneyv1.Unlock_Worker{Worker: w.Key}})
 }
 
+// relockBonds starts their period again after a pause, in which no verdict was taken.
+func (s *state) relockBonds() {
+	for _, u := range slices.Clone(s.unlocks) {
+		if key := u.GetWorker(); key != nil {
+			w := s.workers[proof.Key(key)]
+			s.cancelUnlock(w)
+			s.lockBond(w)
+		}
+	}
+}
+
 func (s *state) cancelUnlock(w *worker) {
 	s.unlocks = slices.DeleteFunc(s.unlocks, func(u *moneyv1.Unlock) bool { return bytes.Equal(u.GetWorker(), w.Key) })
 }
