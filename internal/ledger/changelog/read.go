@@ -53,12 +53,17 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
 	var upgraded int64
 	var releases []*pb.Change
+	ended := map[int64]*pb.LastChange{}
+	maps.Copy(ended, ledger.LastChanges)
 	for _, path := range paths {
 		err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error {
 			if c.GetFollows().GetUpgrade() {
 				upgraded = max(upgraded, c.LifeUnixMs)
 			} else if money.IsRelease(c) {
 				releases = append(releases, c)
+			}
+			if name := money.LifeOf(c); c.Serial > ended[name].GetSerial() {
+				ended[name] = &pb.LastChange{Serial: c.Serial, Time: c.Time}
 			}
 			return forks.read(c)
 		})
@@ -70,11 +75,8 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 	wentBack := func(c *pb.Change) bool {
 		return c.LifeUnixMs != 0 && c.LifeUnixMs < upgraded && lives[c.LifeUnixMs] == nil
 	}
-	releases = slices.DeleteFunc(releases, func(c *pb.Change) bool { return wentBack(c) || forks.abandoned(c) })
-	past := pastOf(ledger, slices.MaxFunc(append(releases, ledger.Release), money.Order))
-	if reopen {
-		past = pastOf(ledger, nil)
-	}
+	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || reopen || wentBack(c) || forks.abandoned(c) })
+	past := pastOf(ledger, releases, ended)
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
@@ -82,9 +84,12 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
 					forked[why+": "+Line(c)] = true
 				}
-			case id.life < past.before && !money.Has(past.kept[id.life], id.serial), wentBack(c):
-				if closed[id] = true; id.life >= ledger.ClosedBeforeUnixMs && !wentBack(c) {
-					plan.CanReopen = true
+			case wentBack(c):
+				closed[id] = true
+			case past.lacks(id):
+				closed[id], plan.CanReopen = true, plan.CanReopen || id.life >= ledger.ClosedBeforeUnixMs
+				if why := past.doubts(c); why != "" {
+					forked[why+": "+Line(c)] = true
 				}
 			case wanted[id] == nil:
 				wanted[id] = c
@@ -102,23 +107,6 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 	plan.findMissing(ledger, lives, past)
 	plan.findSurplus(ledger, past)
 	return plan, nil
-}
-
-// A past is what the newest release kept of the lives before its own. People have gone on from there, and asked again for what it lacked.
-type past struct {
-	before int64
-	kept   map[int64]*pb.Life
-}
-
-// pastOf takes the newest release that any log has, or nil. One that the backup has closes its earlier lives altogether.
-func pastOf(ledger *pb.RedoResponse, release *pb.Change) past {
-	p := past{before: max(money.LifeOf(release), ledger.ClosedBeforeUnixMs), kept: map[int64]*pb.Life{}}
-	for _, life := range release.GetFollows().GetLives() {
-		if name := money.Name(life); name >= ledger.ClosedBeforeUnixMs {
-			p.kept[name] = life
-		}
-	}
-	return p
 }
 
 // scan passes over the lines of another network, as when a trial has left its log in the same place.
@@ -173,6 +161,9 @@ func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life, pa
 		missing := without(without(gapsOf(lives[name]), found[name]), gapsOf(&pb.Life{Changes: last[name]}))
 		if name < past.before {
 			missing = without(missing, gapsOf(past.kept[name]))
+		}
+		if past.undone[name] {
+			continue
 		}
 		for _, s := range missing {
 			p.Missing = append(p.Missing, s.describe(name))

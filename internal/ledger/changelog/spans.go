@@ -3,7 +3,6 @@ package changelog
 import (
 	"fmt"
 	"math"
-	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
@@ -45,7 +44,7 @@ func without(spans, others []span) (rest []span) {
 func (s span) describe(life int64) string {
 	since := "the ledger's first"
 	if life > 0 {
-		since = "those since " + time.UnixMilli(life).UTC().Format(time.RFC3339)
+		since = "those since " + dateOf(life)
 	}
 	return fmt.Sprintf("changes %d to %d of %s", s.first, s.last, since)
 }

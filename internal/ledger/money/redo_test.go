@@ -13,7 +13,9 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func (s *saga) withdrawEarnings() {
@@ -138,6 +140,79 @@ func TestAReleaseClosesWhatWasNotRedone(t *testing.T) {
 	require.False(t, s.channel("news").Deleted)
 	s.recover(backup)
 	require.False(t, s.channel("news").Deleted, "a backup from before that release")
+}
+
+// After a restore and its release, the nodes are started on their old folders again.
+func TestARedoFollowsTheLedgerThatRanLast(t *testing.T) {
+	for _, restoredRunsLast := range []bool{false, true} {
+		s := newSaga(t)
+		fund := func(m *money.Machine, amount uint64) {
+			s.m, s.unixMs = m, s.unixMs+5000
+			s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "acme", Deposit: amount})
+		}
+		original, backups := s.m, [][]byte{s.m.Snapshot()}
+		s.recover(backups[0])
+		restored := s.m
+		fund(restored, 1)
+		fund(original, 10)
+		if restoredRunsLast {
+			fund(restored, 100)
+		}
+		backups = append(backups, s.m.Snapshot())
+		fund(s.m, 1000)
+		want, funded := confirmed(t, s.m, true), uint64(1111)
+		if !restoredRunsLast {
+			funded -= 100
+		}
+		for i, backup := range backups {
+			s.restore(backup)
+			for range 2 {
+				plan := s.plan(s.files...)
+				require.Empty(t, plan.Missing)
+				require.Len(t, plan.Forked, 1, "the other ledger's funding")
+				require.Empty(t, s.redoSome(plan.Changes...).Refusals)
+				require.Equal(t, want, confirmed(t, s.m, true))
+			}
+			if i == 0 {
+				plan, err := changelog.Reopen(proof.Key{}, s.redoSome(), s.files...)
+				require.NoError(t, err)
+				twin := twinOf(t, s.m)
+				twin.Apply(money.Encode(command(admin, &pb.RedoRequest{Changes: plan.Changes})))
+				s.m = twin
+				require.Equal(t, 3_000_000+funded, s.account("acme").Deposit, "staff can ask for both")
+			}
+		}
+	}
+}
+
+func TestARestoredLedgerWhoseClockIsBehindIsNotTakenForUndone(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.createChannel("lost", "first")
+	s.unixMs -= 3_600_000
+	s.restore(backup)
+	s.release()
+	s.createChannel("news", "first")
+	want := confirmed(t, s.m, true)
+	s.recover(backup)
+	require.Equal(t, want, confirmed(t, s.m, true))
+}
+
+// No verdict is taken while the ledger is paused, and the disputes may have been lost with the disks.
+func TestAPauseDoesNotUseUpTheTimeToConvictARetiredWorker(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w0")})
+	s.restore(backup)
+	require.Empty(t, s.redo(s.files...))
+	s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w1")})
+	s.advance(2 * s.rules.UnlockRounds)
+	s.release()
+	s.advance(s.rules.UnlockRounds - 1)
+	require.EqualValues(t, bond, s.must(nil, &pb.Conviction{Id: key(s.id()), Worker: key("w0")}).(*pb.Conviction).Held)
+	require.EqualValues(t, bond, s.worker("w1").Bond)
+	s.advance(1)
+	require.Zero(t, s.worker("w1").Bond)
 }
 
 func TestALogFromBeforeAReleaseRevivesNothingWhenItIsRedoneAlone(t *testing.T) {
