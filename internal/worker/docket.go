@@ -30,29 +30,33 @@ func (w *worker) workDocket(ctx context.Context) {
 		until time.Time
 		tries int
 	}
-	adjourned := map[proof.Receipt]adjournment{}
+	adjourned, turns := map[proof.Receipt]adjournment{}, docket.Turns{}
 	pace.Repeat(ctx, adoptEvery, func() {
-		open, e := w.docket.View().Open, w.engine.Load()
 		maps.DeleteFunc(adjourned, func(_ proof.Receipt, a adjournment) bool { return time.Since(a.until) > longestAdjournment })
-		for _, c := range open {
-			claim := c.Receipt
-			if c.Job.Engine != e.ID || time.Since(c.FiledAt) < adoptAfter || time.Now().Before(adjourned[claim].until) || w.isHearing(claim) {
-				continue
+		for ctx.Err() == nil {
+			e := w.engine.Load()
+			c := turns.Next(w.docket.View(), func(c *docket.Claim) bool {
+				return c.Job.Engine == e.ID && time.Since(c.FiledAt) >= adoptAfter && !time.Now().Before(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
+			})
+			if c == nil {
+				return
 			}
-			switch err := w.adopt(ctx, e, &claim); {
+			claim := c.Receipt
+			err := w.adopt(ctx, e, &claim)
+			// A ruling too takes a moment to show in the view.
+			tries := adjourned[claim].tries
+			wait := min(time.Second<<min(tries, 10), longestAdjournment)
+			adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
+			switch {
 			case ctx.Err() != nil:
 			case errors.Is(err, docket.ErrNoEvidence) && time.Since(c.FiledAt) > lapseAfter:
 				// Its bytes stay barred. Left open, it would have an honest party's work bought twice for a day.
 				slog.Warn("a dispute is closed unheard", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "error", err)
 				w.docket.Rule(&claim, docket.Rejected)
-				continue
 			case err != nil:
-				tries := adjourned[claim].tries
-				wait := min(time.Second<<min(tries, 10), longestAdjournment)
-				adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
 				slog.Warn("could not rule on a dispute", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "again_in", wait, "error", err)
+				return // The next may well fail alike.
 			}
-			return // Others may have ruled meanwhile.
 		}
 	})
 }

@@ -84,7 +84,9 @@ type Dispute struct {
 	// The source, and the worker's output if that came.
 	Evidence *Evidence `protobuf:"bytes,4,opt,name=evidence,proto3" json:"evidence,omitempty"`
 	// Set in a list: how long the node has had it.
-	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// The key of a worker whose output differs from this one, if there is one.
+	Rival         []byte `protobuf:"bytes,6,opt,name=rival,proto3" json:"rival,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +154,13 @@ func (x *Dispute) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *Dispute) GetRival() []byte {
+	if x != nil {
+		return x.Rival
+	}
+	return nil
 }
 
 type FileDisputeResponse struct {
@@ -407,13 +416,14 @@ var File_tombola_v1_docket_proto protoreflect.FileDescriptor
 const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/docket.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\"\xfc\x01\n" +
+	"tombola.v1\x1a\x17tombola/v1/ledger.proto\"\x92\x02\n" +
 	"\aDispute\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x122\n" +
 	"\x06ruling\x18\x02 \x01(\x0e2\x1a.tombola.v1.Dispute.RulingR\x06ruling\x12\x16\n" +
 	"\x06beside\x18\x03 \x03(\fR\x06beside\x120\n" +
 	"\bevidence\x18\x04 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"B\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12\x14\n" +
+	"\x05rival\x18\x06 \x01(\fR\x05rival\"B\n" +
 	"\x06Ruling\x12\x0f\n" +
 	"\vRULING_OPEN\x10\x00\x12\x12\n" +
 	"\x0eRULING_CLEARED\x10\x01\x12\x13\n" +

@@ -35,9 +35,9 @@ type disputes struct {
 	seg    *Segment
 }
 
-func (d disputes) Accuse(out *scheduler.Output, beside []proof.Profile) {
+func (d disputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.Profile) {
 	src := d.seg.source.Load()
-	d.docket.Accuse(&out.Receipt, beside, &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data})
+	d.docket.Accuse(&out.Receipt, rival, beside, &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data})
 }
 
 func (d disputes) Rule(out *scheduler.Output, cleared bool) {

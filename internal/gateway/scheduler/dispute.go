@@ -16,8 +16,8 @@ const (
 
 // A Docket keeps a segment's disputes where every gateway and referee finds them. No call may wait.
 type Docket interface {
-	// Accuse takes an output that has failed a check, and the other renditions of its attempt.
-	Accuse(out *Output, beside []proof.Profile)
+	// Accuse takes an output that has failed a check, the maker of one that differs if there is any, and the other renditions of its attempt.
+	Accuse(out *Output, rival proof.Key, beside []proof.Profile)
 	// Rule ends its dispute. Unless it is cleared, it stays one that has failed.
 	Rule(out *Output, cleared bool)
 	// Failed reports whether these bytes have failed a check in the channel, at any position or gateway.
@@ -90,7 +90,11 @@ func (s *Scheduler) accuse(t *task) {
 	t.worker.accusations++
 	s.recheck(t.worker)
 	if docket := t.seg.Docket; docket != nil {
-		docket.Accuse(t.output, remove(slices.Clone(t.profiles), t.job.profile))
+		var rival proof.Key
+		if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.output != nil && !o.agrees(t) }); i >= 0 {
+			rival = t.job.tasks[i].worker.Key
+		}
+		docket.Accuse(t.output, rival, remove(slices.Clone(t.profiles), t.job.profile))
 	}
 }
 

@@ -79,13 +79,14 @@ func answers(ctx context.Context, peer api.DocketServiceClient) bool {
 
 // copyOne keeps the claim even if it returns why its evidence did not come. What this node cannot keep is tried again in the peer's next era.
 func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, listed *pb.Dispute) (failure error) {
+	id, at := proof.Sum(listed.Receipt), filedAt(listed)
 	s.mu.Lock()
-	r, known := s.records[proof.Sum(listed.Receipt)]
-	full := len(s.records) >= maxDisputes
-	s.mu.Unlock()
-	at, wantsEvidence := filedAt(listed), max(r.ruling, listed.Ruling) == Open && r.evidenceBytes == 0 && !r.crowdedOut
+	r, known := s.records[id]
 	// Full nodes would take turns at pushing out each other's rulings.
-	if time.Since(at) >= keptFor || !known && full && listed.Ruling != Open || known && r.ruling >= listed.Ruling && !wantsEvidence {
+	noRoom := !known && len(s.records) >= maxDisputes && (listed.Ruling != Open || leastNeeded(s.records, id, recordOf(listed, at)) == id)
+	s.mu.Unlock()
+	wantsEvidence := max(r.ruling, listed.Ruling) == Open && r.evidenceBytes == 0 && !r.crowdedOut
+	if time.Since(at) >= keptFor || noRoom || known && r.ruling >= listed.Ruling && !wantsEvidence {
 		return nil
 	}
 	if wantsEvidence {

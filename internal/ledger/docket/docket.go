@@ -58,6 +58,8 @@ type View struct {
 // A Claim is an output that awaits a ruling.
 type Claim struct {
 	proof.Receipt
+	// Rival is a worker whose output differs, if there is one.
+	Rival   proof.Key
 	FiledAt time.Time
 }
 
@@ -118,17 +120,24 @@ func (d *Docket) records() map[proof.Hash]record {
 	defer d.mu.Unlock()
 	expired := func(_ proof.Hash, r record) bool { return time.Since(r.filedAt) > keptFor }
 	maps.DeleteFunc(d.own, expired)
-	all := maps.Clone(d.own)
+	all := map[proof.Hash]record{}
 	for _, listed := range d.listed {
 		maps.DeleteFunc(listed, expired)
 		for id, r := range listed {
 			if known, ok := all[id]; !ok || r.ruling > known.ruling {
 				all[id] = r
 			}
-			if own, ok := d.own[id]; ok && r.ruling > own.ruling {
-				d.own[id] = r
-			}
 		}
+	}
+	for id, own := range d.own {
+		switch listed, ok := all[id]; {
+		case ok && listed.ruling > own.ruling:
+			d.own[id] = listed
+			continue
+		case !ok && own.ruling == Open && !own.lapsesAt.IsZero() && !time.Now().Before(own.lapsesAt):
+			own.ruling = Rejected // No referee will hear of it, and its bytes stay barred.
+		}
+		all[id] = own
 	}
 	return all
 }
@@ -141,7 +150,7 @@ func merge(records map[proof.Hash]record) *View {
 			continue
 		}
 		if v.failed[output{receipt.Job.Channel, receipt.Output}] = true; r.ruling == Open {
-			v.Open, v.Accused[receipt.Worker] = append(v.Open, Claim{receipt, r.filedAt}), true
+			v.Open, v.Accused[receipt.Worker] = append(v.Open, Claim{receipt, r.rival, r.filedAt}), true
 		}
 	}
 	slices.SortFunc(v.Open, func(a, b Claim) int { return a.FiledAt.Compare(b.FiledAt) })
@@ -164,7 +173,12 @@ func (d *Docket) follow(ctx context.Context, address string) {
 			d.listed[address] = map[proof.Hash]record{}
 		}
 		for _, listed := range disputes {
-			d.listed[address][proof.Sum(listed.Receipt)] = record{receipt: listed.Receipt, ruling: listed.Ruling, filedAt: filedAt(listed)}
+			id := proof.Sum(listed.Receipt)
+			d.listed[address][id] = recordOf(listed, filedAt(listed))
+			// Full nodes drop a ruling first, perhaps before this one has copied it.
+			if own := d.own[id]; own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
+				d.enqueue(id, own, own.claim())
+			}
 		}
 		signal(d.changed)
 		return true

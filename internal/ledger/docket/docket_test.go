@@ -157,8 +157,8 @@ func TestADisputeOutlastsItsGatewayAndEveryNodesRestart(t *testing.T) {
 		gateway, stop := follow(t, hosts)
 		wrong, evidence := signed("wrong")
 		right, others := signed("right")
-		gateway.Accuse(wrong, proof.DefaultLadder(), evidence)
-		gateway.Accuse(right, nil, others)
+		gateway.Accuse(wrong, proof.Key{}, proof.DefaultLadder(), evidence)
+		gateway.Accuse(right, proof.Key{}, nil, others)
 		time.Sleep(time.Hour)
 		require.True(t, gateway.View().Failed("news", wrong.Output), "it knows of its own while the ledger is down")
 		hosts[0].start(t)
@@ -265,12 +265,12 @@ func TestADisputeThatEveryNodeRefusesAccusesNobodyForLong(t *testing.T) {
 		for _, h := range hosts {
 			s := h.start(t)
 			for i := range maxDisputes {
-				s.records[proof.Sum(fmt.Append(nil, i))] = record{ruling: Open, filedAt: time.Now()}
+				s.records[proof.Sum(fmt.Append(nil, i))] = record{worker: proof.Key(proof.Sum(fmt.Append(nil, i))), ruling: Open, filedAt: time.Now()}
 			}
 		}
 		gateway, _ := follow(t, hosts)
 		receipt, evidence := signed("right")
-		gateway.Accuse(receipt, nil, evidence)
+		gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 		time.Sleep(refusedFor / 2)
 		require.True(t, gateway.View().Accused[receipt.Worker])
 		time.Sleep(refusedFor)
@@ -286,8 +286,8 @@ func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) 
 			gateway, kill := follow(t, hosts, withOutbox(t, disk))
 			receipt, evidence := signed("wrong")
 			right, others := signed("right")
-			gateway.Accuse(receipt, nil, evidence)
-			gateway.Accuse(right, nil, others)
+			gateway.Accuse(receipt, proof.Key{}, nil, evidence)
+			gateway.Accuse(right, proof.Key{}, nil, others)
 			gateway.Rule(right, Cleared)
 			time.Sleep(time.Second)
 			kill()
@@ -323,7 +323,7 @@ func TestUnfiledEvidenceIsOnTheDiskOrCountedAndBounded(t *testing.T) {
 			var receipts []*proof.Receipt
 			for range 10 {
 				receipt, evidence := signed(output)
-				gateway.Accuse(receipt, nil, evidence)
+				gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 				receipts = append(receipts, receipt)
 				time.Sleep(time.Second)
 			}
@@ -359,7 +359,7 @@ func TestLargeEvidenceIsFiledOverASlowLineAndNoFilingBlocksTheRest(t *testing.T)
 		var receipts []*proof.Receipt
 		for _, output := range []string{"never comes", large, "wrong"} {
 			receipt, evidence := signed(output)
-			gateway.Accuse(receipt, nil, evidence)
+			gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 			receipts = append(receipts, receipt)
 		}
 		referee, _ := follow(t, []*host{node})
@@ -382,7 +382,7 @@ func TestNodesThatAreAddedAreFiledWithAndHeard(t *testing.T) {
 		all[2].start(t)
 		named.Store(3)
 		receipt, evidence := signed("wrong")
-		gateway.Accuse(receipt, nil, evidence)
+		gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 		time.Sleep(time.Second)
 		requireHeard(t, referee, receipt, "wrong")
 	})
@@ -395,7 +395,7 @@ func TestEvidenceThatAMajorityDidNotKeepIsLostThoughANodeIsDown(t *testing.T) {
 		hosts[1].start(t)
 		referee, _ := follow(t, hosts)
 		receipt, _ := signed("right")
-		referee.Accuse(receipt, nil, nil)
+		referee.Accuse(receipt, proof.Key{}, nil, nil)
 		time.Sleep(time.Second)
 		_, _, err := referee.Evidence(t.Context(), receipt)
 		require.ErrorIs(t, err, ErrNoEvidence)
@@ -412,7 +412,7 @@ func TestAnOpenDisputeOutlastsTheReplacementOfEveryNode(t *testing.T) {
 		gateway, kill := follow(t, hosts)
 		receipt, evidence := signed("wrong")
 		barred, _ := signed("barred")
-		gateway.Accuse(receipt, nil, evidence)
+		gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 		gateway.Rule(barred, Rejected)
 		filed := time.Now()
 		require.NoError(t, gateway.Flush(t.Context()))

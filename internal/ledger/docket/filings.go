@@ -22,7 +22,8 @@ const refusedFor = time.Minute
 
 // A filing is a dispute or a ruling on its way to a majority of the nodes. The others copy it from those.
 type filing struct {
-	id proof.Hash
+	id     proof.Hash
+	record record
 	// dispute is replaced by one without evidence once the outbox has it.
 	dispute *pb.Dispute
 	// written says that the outbox has been given it, and kept that it took it.
@@ -31,9 +32,9 @@ type filing struct {
 	took map[string]bool
 }
 
-// Accuse files an output that has failed a check. It never waits.
-func (d *Docket) Accuse(receipt *proof.Receipt, beside []proof.Profile, evidence *pb.Evidence) {
-	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}
+// Accuse files an output that has failed a check. The rival made one that differs, or is zero. It never waits.
+func (d *Docket) Accuse(receipt *proof.Receipt, rival proof.Key, beside []proof.Profile, evidence *pb.Evidence) {
+	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Rival: rival[:], Evidence: evidence}
 	for i := range beside {
 		dispute.Beside = append(dispute.Beside, canon.Marshal(&beside[i]))
 	}
@@ -48,26 +49,53 @@ func (d *Docket) Rule(receipt *proof.Receipt, ruling pb.Dispute_Ruling) {
 func (d *Docket) file(dispute *pb.Dispute) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	id := proof.Sum(dispute.Receipt)
-	if r, known := d.own[id]; known && r.ruling >= dispute.Ruling {
+	id, r := proof.Sum(dispute.Receipt), recordOf(dispute, time.Now())
+	before, known := d.own[id]
+	if known && before.ruling >= r.ruling {
 		return
 	}
-	if len(d.own) >= maxDisputes {
-		least, _ := leastNeeded(d.own)
-		delete(d.own, least)
+	if !known && len(d.own) >= maxDisputes {
+		// Another goes in any case, since this gateway may be about to list these bytes.
+		for other, o := range d.own {
+			delete(d.own, leastNeeded(d.own, other, o))
+			break
+		}
 	}
-	if _, known := d.own[id]; known || len(d.own) < maxDisputes {
-		d.own[id] = record{receipt: dispute.Receipt, ruling: dispute.Ruling, filedAt: time.Now()}
-	}
+	d.own[id] = r
 	if dispute.Evidence != nil && d.evidenceBytes() > d.config.MaxBytes {
 		slog.Warn("neither the ledger nor the disk takes disputes as fast as they come, so one is filed without its evidence")
-		dispute = &pb.Dispute{Receipt: dispute.Receipt}
+		dispute = r.claim()
 	}
-	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
-	d.filings = slices.Delete(d.filings, 0, max(len(d.filings)+1-maxDisputes, 0))
-	d.filings = append(d.filings, &filing{id: id, dispute: dispute, took: map[string]bool{}})
-	d.stir()
+	d.enqueue(id, r, dispute)
 	signal(d.changed)
+}
+
+// enqueue puts a filing in the place of any other for that receipt. It needs the lock.
+func (d *Docket) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
+	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
+	d.filings = append(d.filings, &filing{id: id, record: r, dispute: dispute, took: map[string]bool{}})
+	if len(d.filings) > maxDisputes {
+		waiting := make(map[proof.Hash]record, len(d.filings))
+		for _, f := range d.filings {
+			waiting[f.id] = f.record
+		}
+		least := leastNeeded(waiting, id, r)
+		d.dropFilings(func(f *filing) bool { return f.id == least })
+	}
+	d.stir()
+}
+
+// dropFilings leaves their disputes open only as long as a node has them, or for refusedFor. It needs the lock.
+func (d *Docket) dropFilings(match func(*filing) bool) {
+	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool {
+		drop := match(f)
+		if r, known := d.own[f.id]; drop && known && r.ruling == Open {
+			r.lapsesAt = time.Now().Add(refusedFor)
+			d.own[f.id] = r
+			time.AfterFunc(refusedFor, func() { signal(d.changed) })
+		}
+		return drop
+	})
 }
 
 // resume takes up what an earlier run left in the outbox, however old its files seem: no node may have had it.
@@ -76,7 +104,7 @@ func (d *Docket) resume() {
 	for id, r := range kept {
 		r.filedAt = time.Now()
 		d.own[id] = r
-		d.filings = append(d.filings, &filing{id: id, dispute: &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling}, written: true, kept: true, took: map[string]bool{}})
+		d.filings = append(d.filings, &filing{id: id, record: r, dispute: r.claim(), written: true, kept: true, took: map[string]bool{}})
 	}
 	slices.SortFunc(d.filings, func(a, b *filing) int { return kept[a.id].filedAt.Compare(kept[b.id].filedAt) })
 }
@@ -146,7 +174,7 @@ func (d *Docket) keep(ctx context.Context) {
 		}
 		d.mu.Lock()
 		if next.written, next.kept = true, err == nil; next.kept {
-			next.dispute = &pb.Dispute{Receipt: next.dispute.Receipt, Ruling: next.dispute.Ruling}
+			next.dispute = next.record.claim()
 		}
 		d.stir()
 		d.mu.Unlock()
@@ -229,30 +257,11 @@ func (f *filing) answers(nodes []string) (answered, kept int) {
 // finish drops the filings that a majority has, or all have answered. It needs the lock.
 func (d *Docket) finish() {
 	nodes := d.config.Nodes.Addresses()
-	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool {
+	d.dropFilings(func(f *filing) bool {
 		answered, kept := f.answers(nodes)
-		if kept == 0 && answered == len(nodes) {
-			time.AfterFunc(refusedFor, func() { d.closeIfUnkept(f.id) })
-		}
 		return 2*kept > len(nodes) || answered == len(nodes)
 	})
 	d.stir()
-}
-
-// closeIfUnkept ends a dispute that every node has refused. No referee would ever hear of it.
-func (d *Docket) closeIfUnkept(id proof.Hash) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, listed := range d.listed {
-		if listed[id].receipt != nil {
-			return
-		}
-	}
-	if r, known := d.own[id]; known && r.ruling == Open {
-		r.ruling = Rejected
-		d.own[id] = r
-		signal(d.changed)
-	}
 }
 
 // Flush returns once a majority of the nodes have answered all that was filed here.

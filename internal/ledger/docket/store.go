@@ -31,7 +31,7 @@ import (
 
 const (
 	keptFor = 24 * time.Hour
-	// Past maxDisputes, those that have a ruling make room. Past maxEvidenceBytes, some are kept without their evidence.
+	// Past maxDisputes, the least needed make room. Past maxEvidenceBytes, some are kept without their evidence.
 	maxDisputes      = 4096
 	maxEvidenceBytes = 1 << 30
 	sweepEvery       = time.Minute
@@ -66,12 +66,28 @@ type Store struct {
 
 type record struct {
 	receipt       []byte
+	worker, rival proof.Key
 	ruling        pb.Dispute_Ruling
 	filedAt       time.Time
 	serial        uint64
 	evidenceBytes uint64
 	// crowdedOut says that there was no room for its evidence, which is then not copied again.
 	crowdedOut bool
+	// lapsesAt is set on what a Docket has filed, once the nodes have answered. From then it is open only while one of them has it.
+	lapsesAt time.Time
+}
+
+func recordOf(d *pb.Dispute, filedAt time.Time) record {
+	var receipt proof.Receipt
+	_ = canon.Unmarshal(d.Receipt, &receipt) // No node keeps one that is malformed.
+	r := record{receipt: d.Receipt, worker: receipt.Worker, ruling: d.Ruling, filedAt: filedAt}
+	copy(r.rival[:], d.Rival)
+	return r
+}
+
+// claim is the dispute without its evidence.
+func (r record) claim() *pb.Dispute {
+	return &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling, Rival: r.rival[:]}
 }
 
 // OpenStore reads a node's folder, or makes it.
@@ -102,7 +118,7 @@ func (s *Store) load(file fs.DirEntry) {
 		slog.Warn("could not read a dispute", "file", file.Name(), "error", err)
 		return
 	}
-	id, r := proof.Sum(d.Receipt), record{receipt: d.Receipt, ruling: d.Ruling, filedAt: info.ModTime()}
+	id, r := proof.Sum(d.Receipt), recordOf(d, info.ModTime())
 	if info, err := os.Stat(s.path(id, evidenceSuffix)); err == nil {
 		r.evidenceBytes = uint64(info.Size())
 	}
@@ -161,12 +177,19 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	defer s.writing.Unlock()
 	id := proof.Sum(d.Receipt)
 	r, known := s.records[id]
-	if !known && len(s.records) >= maxDisputes && !s.makeRoom() {
-		return money.Refuse(money.Full, "this node has %d disputes that await a referee, which is its limit", maxDisputes)
+	if !known {
+		r = recordOf(d, at)
+	}
+	if !known && len(s.records) >= maxDisputes {
+		least := leastNeeded(s.records, id, r)
+		if least == id {
+			return money.Refuse(money.Full, "this node has its limit of %d disputes, and this worker has its share of them", maxDisputes)
+		}
+		s.remove(least)
 	}
 	if !known || d.Ruling > r.ruling {
-		r.receipt, r.ruling, r.filedAt = d.Receipt, d.Ruling, at
-		if err := write(s.path(id, claimSuffix), &pb.Dispute{Receipt: d.Receipt, Ruling: d.Ruling}); err != nil {
+		r.ruling, r.filedAt = d.Ruling, at
+		if err := write(s.path(id, claimSuffix), r.claim()); err != nil {
 			return err
 		}
 		_ = os.Chtimes(s.path(id, claimSuffix), at, at) // Without that, a restart only makes it younger.
@@ -178,7 +201,7 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
 	case r.ruling != Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
 		return nil
-	case !s.makeRoomForEvidence(d.Receipt, size):
+	case !s.makeRoomForEvidence(id, r, size):
 		err, r.crowdedOut = money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence"), true
 	default:
 		if err = write(s.path(id, evidenceSuffix), d); err == nil {
@@ -189,58 +212,18 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	return err
 }
 
-// makeRoomForEvidence drops the newest evidence against the worker that has the most, while that is more than this one would have.
-// One conviction is enough, so no cheat can crowd out what there is against another.
-func (s *Store) makeRoomForEvidence(receipt []byte, size uint64) bool {
-	for s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size) {
-		held, newest := map[proof.Key]uint64{}, map[proof.Key]proof.Hash{}
-		var most proof.Key
-		for id, r := range s.records {
-			if r.evidenceBytes == 0 {
-				continue
-			}
-			worker := signer(r.receipt)
-			if r.filedAt.After(s.records[newest[worker]].filedAt) {
-				newest[worker] = id
-			}
-			if held[worker] += r.evidenceBytes; held[worker] > held[most] {
-				most = worker
-			}
-		}
-		id := newest[most]
-		r := s.records[id]
-		if held[most]-r.evidenceBytes < held[signer(receipt)]+size || os.RemoveAll(s.path(id, evidenceSuffix)) != nil {
+// makeRoomForEvidence drops the evidence of those that have more than their share.
+func (s *Store) makeRoomForEvidence(id proof.Hash, newcomer record, size uint64) bool {
+	for newcomer.evidenceBytes = size; s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size); {
+		least := overShare(s.records, id, newcomer, func(r record) uint64 { return r.evidenceBytes })
+		if least == id || os.RemoveAll(s.path(least, evidenceSuffix)) != nil {
 			return false
 		}
+		r := s.records[least]
 		r.evidenceBytes, r.crowdedOut = 0, true
-		s.show(id, r)
+		s.show(least, r)
 	}
 	return true
-}
-
-func signer(encoded []byte) proof.Key {
-	var receipt proof.Receipt
-	_ = canon.Unmarshal(encoded, &receipt) // It was checked when it was filed.
-	return receipt.Worker
-}
-
-// makeRoom removes the dispute that matters least: the oldest that was cleared, or else rejected.
-func (s *Store) makeRoom() bool {
-	id, found := leastNeeded(s.records)
-	if found {
-		s.remove(id)
-	}
-	return found
-}
-
-func leastNeeded(records map[proof.Hash]record) (id proof.Hash, found bool) {
-	var least record
-	for other, r := range records {
-		if r.ruling != Open && (!found || r.ruling < least.ruling || r.ruling == least.ruling && r.filedAt.Before(least.filedAt)) {
-			id, least, found = other, r, true
-		}
-	}
-	return id, found
 }
 
 func (s *Store) remove(id proof.Hash) {
@@ -302,7 +285,7 @@ func (s *Store) Accused() map[proof.Key]bool {
 	accused := map[proof.Key]bool{}
 	for _, r := range s.records {
 		if r.ruling == Open {
-			accused[signer(r.receipt)] = true
+			accused[r.worker] = true
 		}
 	}
 	return accused
@@ -318,7 +301,9 @@ func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest)
 	}
 	for _, r := range s.records {
 		if request.Era != s.era || r.serial > request.Serial {
-			list.Disputes = append(list.Disputes, &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling, AgeMs: uint64(max(time.Since(r.filedAt).Milliseconds(), 0))})
+			listed := r.claim()
+			listed.AgeMs = uint64(max(time.Since(r.filedAt).Milliseconds(), 0))
+			list.Disputes = append(list.Disputes, listed)
 		}
 	}
 	return list, nil

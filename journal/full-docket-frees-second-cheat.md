@@ -1,0 +1,21 @@
+# One cheat filled the docket, and the next went free
+
+**Found by** a model-run test of the core.
+
+**How it showed.** With the referee away, one cheat on 16 fully checked channels made 4,096 open disputes in 77 s. A second cheat then failed 256 checks. Every node refused those, and it was never convicted. The referee took 1,144 s over the backlog.
+
+**Cause.** [An earlier fix](honest-accused-for-a-day.md) shared out the bytes of evidence, but not the count. The same mistake was in three more places: a gateway with 4,096 filings dropped the oldest, its own record refused the newest, and a referee went strictly by age, with a pause of 250 ms after each ruling.
+
+**Fix.** One rule, in `internal/ledger/docket/share.go`, now says what goes, for the count and for the bytes, on nodes and on gateways: the newest dispute of whoever has most. A referee takes the accused in turn, and does not pause.
+
+Sharing by worker alone was the first plan, and is not enough. The first cheat's checker is party to as many disputes as the cheat, so its share is full, and it could then cheat unseen. A dispute now names its *rival*, and a worker's share is divided among its rivals.
+A random sample would cover that too. It was not chosen, because it lets a flood wash out a worker's only offence, and nodes would keep different disputes.
+
+Dropping open disputes had two consequences. A gateway would have held a worker accused for a day over a dispute that the nodes took and then dropped; it now counts its own as open only while a node lists it, after the first minute.
+And a full node drops a ruling first, perhaps before a slow peer has copied it. So whoever has a ruling files it again when a node lists the dispute as open.
+
+What is left: two workers that fill their share against each other, and then swap parts. Only the first is convicted. They cannot choose each other as checkers.
+
+**Tests.** Those of `internal/ledger/docket/share_test.go`, from `TestOneCheatsDisputesDoNotCrowdOutAnothers` on.
+
+**Cost.** A dispute has one more field, of 32 bytes; older files have none, and count as one rival. A full node goes through its 4,096 records for each new dispute. Bytes whose dispute was crowded out are not barred at other gateways, but their maker is still accused there, so all of its work is checked.
