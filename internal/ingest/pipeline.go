@@ -91,8 +91,6 @@ type Segment struct {
 	Overdue proof.Position
 	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.
 	Began time.Time
-	// Orphaned is its publisher's word that the connection broke to a gateway that had the position.
-	Orphaned bool
 	// Sole, if set, may be called once the stream has ended. It gives the publisher's word that no other gateway was sent the trailer.
 	Sole func() bool
 	// Opened is called once the position is leased or open, on any goroutine. A repeat that joins an earlier Submit gets no call.
