@@ -12,12 +12,14 @@ Two of three nodes name the history with their own tokens. The third has a token
 
 ## The fix
 
-Only two named histories, or two origins, can be apart. A folder with no name yet may still take any of its own origin, and says that it is recovering.
+A folder with no name yet is not apart from a node that holds nothing, and says that it is recovering.
+
+The first fix passed over every node of the same origin. A model-run attempt to break it restored one backup a second time, on one node. That node could never take the old name, and no longer said why it waited.
 
 ## Test
 
-`TestAFoundingNodeThatStartsLateCallsNobodyAStranger`, in `internal/raft`. The first guess was that this could also happen once the ledger held money, and so lead staff to wipe it. It cannot: a new ledger commits nothing until all of its first members have answered.
+`TestAFoundingNodeThatStartsLateCallsNobodyAStranger` and `TestASecondRestoreOnOneNodeNamesTheNodeThatMissedIt`, in `internal/raft`. The first guess was that this could also happen once the ledger held money, and so lead staff to wipe it. It cannot: a new ledger commits nothing until all of its first members have answered.
 
 ## Cost
 
-None.
+After a restore, the last node to start cannot tell the others from nodes of an earlier restore of that backup. It names them until it has heard most of them.

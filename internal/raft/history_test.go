@@ -262,3 +262,20 @@ func TestAFoundingNodeThatStartsLateCallsNobodyAStranger(t *testing.T) {
 		c.requireLines()
 	})
 }
+
+func TestASecondRestoreOnOneNodeNamesTheNodeThatMissedIt(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 2).start()
+		backup := c.backup("kept")
+		c.stop()
+		c.restore(backup, c.hosts...)
+		c.commit(0, "after the first")
+		c.hosts[2].awaitLine(0, "after the first")
+		c.stop()
+		c.restore(backup, c.hosts[0])
+		c.hosts[1].empty()
+		c.hosts[1].start()
+		c.hosts[2].start()
+		c.hosts[0].requireApart()
+	})
+}

@@ -140,10 +140,10 @@ func (c *Core) adopt(h History) {
 }
 
 // Strangers returns the nodes within reach that hold another history, or were made from another backup.
-// A folder whose history has no name yet may still take any of its own origin.
+// The last node of a new cluster has yet to take the name of the others, which hold nothing.
 func (c *Core) Strangers() (names []string) {
 	for _, p := range c.peers {
-		apart := p.history.Origin != c.history.Origin || c.history.Named && p.history.Named && !p.history.sharesToken(c.history)
+		apart := p.history.Origin != c.history.Origin || (c.history.Named || !p.blank) && p.history.Named && !p.history.sharesToken(c.history)
 		if apart && len(p.history.Tokens) > 0 && len(c.history.Tokens) > 0 && c.ticks-p.spoke < aliveTicks {
 			names = append(names, p.name)
 		}
