@@ -153,3 +153,31 @@ func TestAnAccusedWorkerThatRetiresLeavesItsBondUntilTheRuling(t *testing.T) {
 	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
 	require.Equal(t, money.Bond(rules, 100), n.inspect().Convictions[0].Held)
 }
+
+// The only checker never answers, no referee runs, and the gateway dies.
+func TestAnOutputWhoseCheckDidNotFinishOutlastsItsGateway(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2, Rules: checkingAll()})
+	referee, cheat, checker, gateway := n.Referees[0], n.Workers[0], n.Workers[1], n.Gateways[0]
+	honest, err := engine.New(n.Network)
+	require.NoError(t, err)
+	held := &heldEngine{Engine: honest}
+	hold := held.hold("news")
+	defer hold.open()
+	n.impersonate(cheat, func(cfg *worker.Config) { cfg.Engine = wrongEngine{honest, new(atomic.Int64)} })
+	n.impersonate(checker, func(cfg *worker.Config) { cfg.Engine = held })
+	referee.Kill()
+	b := n.broadcaster("news", gateway)
+	eventually(t, "both workers", func() bool { return n.metric(gateway, "workers") == 2 })
+	eventually(t, "the ledger to have a doubt", func() bool {
+		b.push(b.next())
+		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "disputes", "*.evidence.v1"))
+		return len(files) > 0
+	})
+	require.Zero(t, n.metric(gateway, "open_disputes"), "a doubt accuses nobody")
+	gateway.Kill()
+
+	require.NoError(t, referee.Start())
+	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+	require.Equal(t, cheat.Key[:], n.inspect().Convictions[0].Worker)
+}

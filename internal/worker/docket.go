@@ -21,6 +21,8 @@ const (
 	adoptEvery                     = 250 * time.Millisecond
 	// By lapseAfter a gateway has let go of its own copy of the evidence.
 	lapseAfter = 40 * time.Second
+	// After a doubt, a referee leaves the next for restFactor times as long as that took. Live checks need it more.
+	restFactor = 3
 )
 
 // workDocket rules, one at a time, on the disputes that no gateway has brought: it may have stopped, or have had no referee.
@@ -30,19 +32,29 @@ func (w *worker) workDocket(ctx context.Context) {
 		until time.Time
 		tries int
 	}
-	adjourned, turns := map[proof.Receipt]adjournment{}, docket.Turns{}
+	adjourned := map[proof.Receipt]adjournment{}
+	var accusations, doubts docket.Turns
+	var restUntil time.Time
 	pace.Repeat(ctx, adoptEvery, func() {
 		maps.DeleteFunc(adjourned, func(_ proof.Receipt, a adjournment) bool { return time.Since(a.until) > longestAdjournment })
 		for ctx.Err() == nil {
-			e := w.engine.Load()
-			c := turns.Next(w.docket.View(), func(c *docket.Claim) bool {
-				return c.Job.Engine == e.ID && time.Since(c.FiledAt) >= adoptAfter && !time.Now().Before(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
-			})
+			e, view, began := w.engine.Load(), w.docket.View(), time.Now()
+			ready := func(c *docket.Claim) bool {
+				return c.Job.Engine == e.ID && began.Sub(c.FiledAt) >= adoptAfter && !began.Before(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
+			}
+			c := accusations.Next(view.Open, ready)
+			doubted := c == nil && began.After(restUntil) && w.isHalfIdle()
+			if doubted {
+				c = doubts.Next(view.Doubted, ready)
+			}
 			if c == nil {
 				return
 			}
 			claim := c.Receipt
 			err := w.adopt(ctx, e, &claim)
+			if doubted {
+				restUntil = time.Now().Add(restFactor * time.Since(began))
+			}
 			// A ruling too takes a moment to show in the view.
 			tries := adjourned[claim].tries
 			wait := min(time.Second<<min(tries, 10), longestAdjournment)
@@ -59,6 +71,12 @@ func (w *worker) workDocket(ctx context.Context) {
 			}
 		}
 	})
+}
+
+func (w *worker) isHalfIdle() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.held <= w.capacity/2
 }
 
 func (w *worker) adopt(ctx context.Context, e *localEngine, claim *proof.Receipt) error {

@@ -26,6 +26,8 @@ type Dispute_Ruling int32
 
 const (
 	Dispute_RULING_OPEN Dispute_Ruling = 0
+	// Nothing speaks against the output, but its check did not finish.
+	Dispute_RULING_DOUBTED Dispute_Ruling = -1
 	// The output is the referee's, or its source has none.
 	Dispute_RULING_CLEARED Dispute_Ruling = 1
 	// The output is not the referee's, or its worker is banned.
@@ -35,12 +37,14 @@ const (
 // Enum value maps for Dispute_Ruling.
 var (
 	Dispute_Ruling_name = map[int32]string{
-		0: "RULING_OPEN",
-		1: "RULING_CLEARED",
-		2: "RULING_REJECTED",
+		0:  "RULING_OPEN",
+		-1: "RULING_DOUBTED",
+		1:  "RULING_CLEARED",
+		2:  "RULING_REJECTED",
 	}
 	Dispute_Ruling_value = map[string]int32{
 		"RULING_OPEN":     0,
+		"RULING_DOUBTED":  -1,
 		"RULING_CLEARED":  1,
 		"RULING_REJECTED": 2,
 	}
@@ -416,16 +420,17 @@ var File_tombola_v1_docket_proto protoreflect.FileDescriptor
 const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/docket.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\"\x92\x02\n" +
+	"tombola.v1\x1a\x17tombola/v1/ledger.proto\"\xaf\x02\n" +
 	"\aDispute\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x122\n" +
 	"\x06ruling\x18\x02 \x01(\x0e2\x1a.tombola.v1.Dispute.RulingR\x06ruling\x12\x16\n" +
 	"\x06beside\x18\x03 \x03(\fR\x06beside\x120\n" +
 	"\bevidence\x18\x04 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12\x14\n" +
-	"\x05rival\x18\x06 \x01(\fR\x05rival\"B\n" +
+	"\x05rival\x18\x06 \x01(\fR\x05rival\"_\n" +
 	"\x06Ruling\x12\x0f\n" +
-	"\vRULING_OPEN\x10\x00\x12\x12\n" +
+	"\vRULING_OPEN\x10\x00\x12\x1b\n" +
+	"\x0eRULING_DOUBTED\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x12\x12\n" +
 	"\x0eRULING_CLEARED\x10\x01\x12\x13\n" +
 	"\x0fRULING_REJECTED\x10\x02\"\x15\n" +
 	"\x13FileDisputeResponse\"?\n" +

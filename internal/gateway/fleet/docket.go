@@ -36,8 +36,16 @@ type disputes struct {
 }
 
 func (d disputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.Profile) {
+	d.docket.Accuse(&out.Receipt, rival, beside, d.evidence(out))
+}
+
+func (d disputes) Doubt(out *scheduler.Output, beside []proof.Profile) {
+	d.docket.Doubt(&out.Receipt, beside, d.evidence(out))
+}
+
+func (d disputes) evidence(out *scheduler.Output) *v1.Evidence {
 	src := d.seg.source.Load()
-	d.docket.Accuse(&out.Receipt, rival, beside, &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data})
+	return &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data}
 }
 
 func (d disputes) Rule(out *scheduler.Output, cleared bool) {

@@ -106,6 +106,8 @@ type task struct {
 	passed bool
 	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
 	doubted, accused bool
+	// filed says that the docket was given its doubt.
+	filed bool
 	// claims are the tasks that a dispute rules on.
 	claims []*task
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Evidence holds its source in memory, so it waits here only so long for a referee, and only so much of it. Referees then take an accusation from the docket.
+	// Evidence holds its source in memory, so it waits here only so long for a referee, and only so much of it. Referees then take it from the docket.
 	disputeFor  = 30 * time.Second
 	maxDisputes = 256
 )
@@ -18,6 +18,8 @@ const (
 type Docket interface {
 	// Accuse takes an output that has failed a check, the maker of one that differs if there is any, and the other renditions of its attempt.
 	Accuse(out *Output, rival proof.Key, beside []proof.Profile)
+	// Doubt takes one that nothing speaks against, and that no referee is there to judge.
+	Doubt(out *Output, beside []proof.Profile)
 	// Rule ends its dispute. Unless it is cleared, it stays one that has failed.
 	Rule(out *Output, cleared bool)
 	// Failed reports whether these bytes have failed a check in the channel, at any position or gateway.
@@ -94,13 +96,24 @@ func (s *Scheduler) accuse(t *task) {
 		if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.output != nil && !o.agrees(t) }); i >= 0 {
 			rival = t.job.tasks[i].worker.Key
 		}
-		docket.Accuse(t.output, rival, remove(slices.Clone(t.profiles), t.job.profile))
+		docket.Accuse(t.output, rival, t.beside())
 	}
 }
 
+// fileDoubt keeps a doubt from ending with a referee's absence. One that is only busy hears what it has time for.
+func (s *Scheduler) fileDoubt(t *task) {
+	if j := t.job; t.doubted && !t.accused && !t.filed && t.seg.Docket != nil && (!s.hasReferee(j.engine) || j.mistrials > 0) {
+		t.filed = true
+		t.seg.Docket.Doubt(t.output, t.beside())
+	}
+}
+
+// beside returns the other renditions of its attempt.
+func (t *task) beside() []proof.Profile { return remove(slices.Clone(t.profiles), t.job.profile) }
+
 // end acquits a task here, and ends its dispute on the docket too.
 func (s *Scheduler) end(t *task, cleared bool) {
-	if docket := t.seg.Docket; docket != nil && (t.accused || t.doubted && !cleared) {
+	if docket := t.seg.Docket; docket != nil && (t.accused || t.doubted && (t.filed || !cleared)) {
 		docket.Rule(t.output, cleared)
 	}
 	s.acquit(t)
@@ -125,7 +138,7 @@ func (s *Scheduler) recheck(w *Worker) {
 
 // beside returns the other renditions of the attempt that made the job's first disputed output.
 func (j *job) beside() []proof.Profile {
-	return remove(slices.Clone(j.tasks[slices.IndexFunc(j.tasks, (*task).isDoubted)].profiles), j.profile)
+	return j.tasks[slices.IndexFunc(j.tasks, (*task).isDoubted)].beside()
 }
 
 func (s *Scheduler) acquit(t *task) {
@@ -193,6 +206,7 @@ func (s *Scheduler) dropStaleEvidence(seg *Segment) {
 	}
 	for _, j := range seg.allJobs {
 		for _, t := range j.tasks {
+			s.fileDoubt(t)
 			if min(seg.age(s.now), s.now.Sub(t.recalledAt)) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
 				s.acquit(t)
 			}

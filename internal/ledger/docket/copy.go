@@ -83,9 +83,9 @@ func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, liste
 	s.mu.Lock()
 	r, known := s.records[id]
 	// Full nodes would take turns at pushing out each other's rulings.
-	noRoom := !known && len(s.records) >= maxDisputes && (listed.Ruling != Open || leastNeeded(s.records, id, recordOf(listed, at)) == id)
+	noRoom := !known && len(s.records) >= maxDisputes && (listed.Ruling > Open || leastNeeded(s.records, id, recordOf(listed, at)) == id)
 	s.mu.Unlock()
-	wantsEvidence := max(r.ruling, listed.Ruling) == Open && r.evidenceBytes == 0 && !r.crowdedOut
+	wantsEvidence := max(r.ruling, listed.Ruling) <= Open && r.evidenceBytes == 0 && !r.crowdedOut
 	if time.Since(at) >= keptFor || noRoom || known && r.ruling >= listed.Ruling && !wantsEvidence {
 		return nil
 	}

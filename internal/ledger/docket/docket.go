@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -34,6 +35,7 @@ type Docket struct {
 	view   atomic.Pointer[View]
 	// changed asks for a new View.
 	changed chan struct{}
+	doubts  *rate.Limiter
 
 	mu sync.Mutex
 	// own holds what was filed here, and listed what each node last said.
@@ -52,6 +54,8 @@ type View struct {
 	Open []Claim
 	// Accused holds their workers.
 	Accused map[proof.Key]bool
+	// Doubted holds the outputs that nobody has checked, oldest first.
+	Doubted []Claim
 	failed  map[output]bool
 }
 
@@ -74,7 +78,7 @@ func (v *View) Failed(channel string, hash proof.Hash) bool { return v.failed[ou
 // New returns a docket that takes filings at once, and passes them on while Run runs.
 func New(config Config) *Docket {
 	d := &Docket{
-		config: config, changed: make(chan struct{}, 1), stirred: make(chan struct{}),
+		config: config, changed: make(chan struct{}, 1), stirred: make(chan struct{}), doubts: rate.NewLimiter(doubtBytesPerSecond, doubtBurst),
 		own: map[proof.Hash]record{}, listed: map[string]map[proof.Hash]record{}, answering: map[string]bool{},
 	}
 	if config.Outbox != nil {
@@ -149,11 +153,15 @@ func merge(records map[proof.Hash]record) *View {
 		if r.ruling == Cleared || canon.Unmarshal(r.receipt, &receipt) != nil {
 			continue
 		}
-		if v.failed[output{receipt.Job.Channel, receipt.Output}] = true; r.ruling == Open {
+		if r.ruling == Doubted {
+			v.Doubted = append(v.Doubted, Claim{receipt, r.rival, r.filedAt})
+		} else if v.failed[output{receipt.Job.Channel, receipt.Output}] = true; r.ruling == Open {
 			v.Open, v.Accused[receipt.Worker] = append(v.Open, Claim{receipt, r.rival, r.filedAt}), true
 		}
 	}
-	slices.SortFunc(v.Open, func(a, b Claim) int { return a.FiledAt.Compare(b.FiledAt) })
+	for _, claims := range [][]Claim{v.Open, v.Doubted} {
+		slices.SortFunc(claims, func(a, b Claim) int { return a.FiledAt.Compare(b.FiledAt) })
+	}
 	return v
 }
 
@@ -176,7 +184,7 @@ func (d *Docket) follow(ctx context.Context, address string) {
 			id := proof.Sum(listed.Receipt)
 			d.listed[address][id] = recordOf(listed, filedAt(listed))
 			// Full nodes drop a ruling first, perhaps before this one has copied it.
-			if own := d.own[id]; own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
+			if own, known := d.own[id]; known && own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
 				d.enqueue(id, own, own.claim())
 			}
 		}

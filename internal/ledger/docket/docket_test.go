@@ -539,3 +539,20 @@ func TestANodeWithNoRoomFetchesEvidenceOnce(t *testing.T) {
 		require.EqualValues(t, 1, roomy.fetches.Load())
 	})
 }
+
+func TestEvidenceThatAnotherRefereeHasRuledOnIsNotLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &host{dir: t.TempDir()}
+		node.start(t)
+		first, _ := follow(t, []*host{node})
+		second, _ := follow(t, []*host{node})
+		receipt, evidence := signed("right")
+		first.Accuse(receipt, proof.Key{}, nil, evidence)
+		time.Sleep(time.Minute)
+		first.Rule(receipt, Cleared)
+		require.NoError(t, first.Flush(t.Context()))
+		_, _, err := second.Evidence(t.Context(), receipt)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, ErrNoEvidence, "it would be closed unheard, and its bytes barred")
+	})
+}

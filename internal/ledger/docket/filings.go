@@ -34,11 +34,15 @@ type filing struct {
 
 // Accuse files an output that has failed a check. The rival made one that differs, or is zero. It never waits.
 func (d *Docket) Accuse(receipt *proof.Receipt, rival proof.Key, beside []proof.Profile, evidence *pb.Evidence) {
-	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Rival: rival[:], Evidence: evidence}
+	d.file(disputeOf(receipt, Open, rival, beside, evidence))
+}
+
+func disputeOf(receipt *proof.Receipt, ruling pb.Dispute_Ruling, rival proof.Key, beside []proof.Profile, evidence *pb.Evidence) *pb.Dispute {
+	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Ruling: ruling, Rival: rival[:], Evidence: evidence}
 	for i := range beside {
 		dispute.Beside = append(dispute.Beside, canon.Marshal(&beside[i]))
 	}
-	d.file(dispute)
+	return dispute
 }
 
 // Rule files a ruling. It never waits.
@@ -52,6 +56,12 @@ func (d *Docket) file(dispute *pb.Dispute) {
 	id, r := proof.Sum(dispute.Receipt), recordOf(dispute, time.Now())
 	before, known := d.own[id]
 	if known && before.ruling >= r.ruling {
+		return
+	}
+	if r.ruling == Doubted { // It changes nothing here, and leaves memory for accusations.
+		if d.evidenceBytes() <= d.config.MaxBytes/2 {
+			d.enqueue(id, r, dispute)
+		}
 		return
 	}
 	if !known && len(d.own) >= maxDisputes {
@@ -70,10 +80,14 @@ func (d *Docket) file(dispute *pb.Dispute) {
 	signal(d.changed)
 }
 
-// enqueue puts a filing in the place of any other for that receipt. It needs the lock.
+// enqueue puts a filing in the place of any other for that receipt. Doubts go last. It needs the lock.
 func (d *Docket) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
 	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
-	d.filings = append(d.filings, &filing{id: id, record: r, dispute: dispute, took: map[string]bool{}})
+	at := len(d.filings)
+	for r.ruling > Doubted && at > 0 && d.filings[at-1].record.ruling == Doubted {
+		at--
+	}
+	d.filings = slices.Insert(d.filings, at, &filing{id: id, record: r, dispute: dispute, took: map[string]bool{}})
 	if len(d.filings) > maxDisputes {
 		waiting := make(map[proof.Hash]record, len(d.filings))
 		for _, f := range d.filings {
@@ -103,7 +117,9 @@ func (d *Docket) resume() {
 	kept := d.config.Outbox.records
 	for id, r := range kept {
 		r.filedAt = time.Now()
-		d.own[id] = r
+		if r.ruling > Doubted {
+			d.own[id] = r
+		}
 		d.filings = append(d.filings, &filing{id: id, record: r, dispute: r.claim(), written: true, kept: true, took: map[string]bool{}})
 	}
 	slices.SortFunc(d.filings, func(a, b *filing) int { return kept[a.id].filedAt.Compare(kept[b.id].filedAt) })
@@ -221,7 +237,7 @@ func (d *Docket) putLast(f *filing) {
 
 func (d *Docket) send(ctx context.Context, address string, f *filing) error {
 	dispute := f.dispute
-	if f.kept && dispute.Ruling == Open {
+	if f.kept && dispute.Ruling <= Open {
 		// Evidence that the disk has lost leaves the claim.
 		if whole, err := d.config.Outbox.GetDispute(ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}); err == nil && check(d.config.Network, whole) == nil {
 			dispute = whole

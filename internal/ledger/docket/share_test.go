@@ -64,7 +64,7 @@ func TestOneCheatsDisputesDoNotCrowdOutAnothers(t *testing.T) {
 				var turns Turns
 				var heard []proof.Receipt
 				for range 4 {
-					heard = append(heard, turns.Next(referee.View(), func(*Claim) bool { return true }).Receipt)
+					heard = append(heard, turns.Next(referee.View().Open, func(*Claim) bool { return true }).Receipt)
 				}
 				require.Contains(t, heard, *receipt, "it waits behind the first one's")
 			})

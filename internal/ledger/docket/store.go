@@ -40,8 +40,9 @@ const (
 	claimSuffix, evidenceSuffix = ".claim.v1", ".evidence.v1"
 )
 
-// The rulings.
+// The rulings, from the lowest. Doubted and Open await a referee.
 const (
+	Doubted  = pb.Dispute_RULING_DOUBTED
 	Open     = pb.Dispute_RULING_OPEN
 	Cleared  = pb.Dispute_RULING_CLEARED
 	Rejected = pb.Dispute_RULING_REJECTED
@@ -155,7 +156,7 @@ func check(network proof.Key, d *pb.Dispute) error {
 	switch {
 	case canon.Unmarshal(d.Receipt, &receipt) != nil || !receipt.Worker.Signs(network, &receipt):
 		return errors.New("the receipt is not signed by the worker that it names")
-	case d.Ruling < Open || d.Ruling > Rejected || len(d.Beside) > proof.MaxRenditions:
+	case d.Ruling < Doubted || d.Ruling > Rejected || len(d.Beside) > proof.MaxRenditions:
 		return errors.New("the dispute is malformed")
 	case d.Evidence == nil:
 		return nil
@@ -189,6 +190,7 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	}
 	if !known || d.Ruling > r.ruling {
 		r.ruling, r.filedAt = d.Ruling, at
+		copy(r.rival[:], d.Rival)
 		if err := write(s.path(id, claimSuffix), r.claim()); err != nil {
 			return err
 		}
@@ -197,9 +199,9 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	}
 	var err error
 	switch size := uint64(proto.Size(d)); {
-	case r.ruling != Open && r.evidenceBytes > 0:
+	case r.ruling > Open && r.evidenceBytes > 0:
 		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
-	case r.ruling != Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
+	case r.ruling > Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
 		return nil
 	case !s.makeRoomForEvidence(id, r, size):
 		err, r.crowdedOut = money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence"), true
@@ -278,13 +280,13 @@ func (s *Store) sweep(now time.Time) {
 	s.era += 2
 }
 
-// Accused returns the workers against whom this node has an open dispute.
+// Accused returns the workers against whom this node has an open dispute, or a doubt.
 func (s *Store) Accused() map[proof.Key]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	accused := map[proof.Key]bool{}
 	for _, r := range s.records {
-		if r.ruling == Open {
+		if r.ruling <= Open {
 			accused[r.worker] = true
 		}
 	}
@@ -311,9 +313,17 @@ func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest)
 
 // GetDispute implements the DocketService.
 func (s *Store) GetDispute(_ context.Context, request *pb.GetDisputeRequest) (*pb.Dispute, error) {
-	d, err := read(s.path(proof.Sum(request.Receipt), evidenceSuffix))
-	if errors.Is(err, fs.ErrNotExist) {
+	id := proof.Sum(request.Receipt)
+	d, err := read(s.path(id, evidenceSuffix))
+	s.mu.Lock()
+	r := s.records[id]
+	s.mu.Unlock()
+	switch {
+	case r.ruling > Open:
+		return r.claim(), nil // Its evidence was not lost.
+	case r.receipt == nil || errors.Is(err, fs.ErrNotExist):
 		return nil, money.Refuse(money.Unknown, "this node has no evidence for that receipt")
 	}
+	d.Ruling, d.Rival = r.ruling, r.rival[:] // A doubt may have become an accusation since.
 	return d, err
 }

@@ -50,7 +50,7 @@ type DocketServiceClient interface {
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
 	// Gateway, referee or ledger node. The disputes have no evidence.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
-	// Referee or ledger node. An open dispute with its evidence.
+	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
 }
 
@@ -126,7 +126,7 @@ type DocketServiceHandler interface {
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
 	// Gateway, referee or ledger node. The disputes have no evidence.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
-	// Referee or ledger node. An open dispute with its evidence.
+	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
 }
 
