@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/prototext"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -35,11 +37,17 @@ func (n *network) restore(backup []byte, suffix string) {
 
 // run runs a command of `tombola ledger` as the admin.
 func (n *network) run(status int, args ...string) string {
+	got, said := n.try(args...)
+	require.Equal(n, status, got, said)
+	return said
+}
+
+func (n *network) try(args ...string) (status int, said string) {
 	require.NoError(n, n.admin.Save(n.path("admin.key")))
 	var out bytes.Buffer
 	args = append(append([]string{"ledger"}, args...), "--network", n.path("network.json"), "--key", n.path("admin.key"))
-	require.Equal(n, status, cli.Main(n.ctx, "", args, &out, &out), &out)
-	return out.String()
+	status = cli.Main(n.ctx, "", args, &out, &out)
+	return status, out.String()
 }
 
 func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
@@ -210,10 +218,18 @@ func TestAnOwnerCannotFillTheChangeLog(t *testing.T) {
 	require.NoError(t, set(n.owner, 1))
 	require.Equal(t, 1, bytes.Count(log(), []byte("settings.max_kbps")), "a request that changes nothing has no line")
 
-	var err error
-	for kbps := uint32(2); err == nil; kbps++ {
-		err = set(n.owner, kbps)
+	// One caller alone may be too slow to use up the burst, on a busy machine.
+	var callers errgroup.Group
+	for i := range 60 {
+		callers.Go(func() error {
+			name := fmt.Sprint("channel-", i)
+			_, err := n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: name, Account: "acme", StreamKeyHash: make([]byte, 32)})
+			for kbps := uint32(2); err == nil; kbps++ {
+				_, err = n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: name, Settings: &pb.ChannelSettings{MaxKbps: &kbps}})
+			}
+			return err
+		})
 	}
-	require.ErrorContains(t, err, "may change settings 2 times a second")
+	require.ErrorContains(t, callers.Wait(), "may change settings 2 times a second")
 	require.NoError(t, set(n.admin, 1), "staff are not held up")
 }
