@@ -21,4 +21,4 @@ A worker's output may never have been kept, so the pause between tries doubles, 
 
 ## Cost
 
-Three synced files on each node for each conviction. A ledger node's key may now call `GetEvidence`. A node says that it is serving before it has its copies.
+Three synced files on each node for each conviction. A ledger node's key may now call `GetEvidence`. At first a node [said that it was serving before it had its copies](remove-loses-conviction-evidence.md).

@@ -109,7 +109,7 @@ func (c ledgerAdd) Run(ctx context.Context, w io.Writer) error {
 	return c.members(ctx, w, func(ctx context.Context, ledger caller) (*tombolav1.Members, error) {
 		member := &tombolav1.Member{Name: string(c.Name), Address: string(c.Address)}
 		members, err := ledger.AddMember(ctx, member)
-		// Disputes are outside the log, and the node that is removed next may be the only one that has them.
+		// Disputes and evidence are outside the log, and the node that is removed next may be the only one that has them.
 		for err == nil && askMember(ctx, ledger, member).State != "serving" {
 			if !pace.Sleep(ctx, memberPoll) {
 				return nil, fmt.Errorf("%s is a member, but is still catching up; remove no node until `tombola ledger members` shows it as serving", c.Name)
@@ -133,7 +133,7 @@ func (c ledgerRemove) Run(ctx context.Context, w io.Writer) error {
 	})
 }
 
-// awaitCopies waits while another node may be fetching disputes from this one, which may be the last that has them.
+// awaitCopies waits while another node may be fetching disputes or evidence from this one, which may be the last that has them.
 func (c ledgerRemove) awaitCopies(ctx context.Context, ledger caller) error {
 	list, err := ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
 	if err != nil {
@@ -146,7 +146,7 @@ func (c ledgerRemove) awaitCopies(ctx context.Context, ledger caller) error {
 			return nil
 		}
 		if !pace.Sleep(ctx, memberPoll) {
-			return fmt.Errorf("%s is still copying disputes that perhaps only %s has; run this again once `tombola ledger members` shows it as serving", members[copier].Name, c.Name)
+			return fmt.Errorf("%s is still copying disputes or evidence that perhaps only %s has; run this again once `tombola ledger members` shows it as serving", members[copier].Name, c.Name)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	}
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
-		if g == moneyGroup && status.Serving && !s.hasDisputes() {
+		if g == moneyGroup && status.Serving && !s.hasCopied() {
 			status.Serving, reply.CopyingDisputes = false, true
 		}
 		reply.Groups = append(reply.Groups, &pb.GetNodeResponse_Group{

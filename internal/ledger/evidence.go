@@ -8,10 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -30,12 +33,15 @@ const (
 	sweepInterval           = time.Minute
 	// A node looks this often for evidence that it lacks. It asks its peers again after twice as long each time, up to longestCopyPause.
 	copyEvery, longestCopyPause = 250 * time.Millisecond, time.Hour
+	probeTimeout                = 3 * time.Second
 )
 
 // An evidenceFolder has a file for each part of a conviction's evidence, named ID.PART.v1, which is an encoded pb.Evidence.
 type evidenceFolder struct {
 	dir string
 	mu  sync.Mutex
+	// copied is set once every peer that answers has been asked for all that the node lacked at its start.
+	copied atomic.Bool
 }
 
 func parts(e *pb.Evidence) map[string]*pb.Evidence {
@@ -100,6 +106,9 @@ func (s *service) GetEvidence(ctx context.Context, r *pb.GetEvidenceRequest) (*p
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for name := range parts(all) {
+		if slices.Contains(r.Except, name) {
+			continue
+		}
 		var part pb.Evidence
 		data, err := os.ReadFile(f.path(c.Id, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -131,6 +140,18 @@ func (s *service) sweepEvidence() (used uint64, _ error) {
 // copyEvidence fetches from the other nodes the evidence that this one missed, or lost with its disk.
 func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 	defer peers.Close()
+	for !s.node.Status(moneyGroup).Serving || !s.hasDisputes() {
+		if !pace.Sleep(ctx, startupPoll) {
+			return
+		}
+	}
+	longest := client.EvidenceTimeout(maxEvidenceRequestBytes)
+	sources := s.peers()
+	for _, c := range s.machine.Held() {
+		sources = s.copyOne(ctx, peers, sources, c, longest)
+	}
+	s.evidence.copied.Store(true)
+
 	type retry struct {
 		at    time.Time
 		pause time.Duration
@@ -142,9 +163,8 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 			r := retries[string(c.Id)]
 			if time.Now().After(r.at) {
 				r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
-				if r.at = time.Now().Add(r.pause); len(s.evidence.missing(&pb.Evidence{Conviction: c.Id})) > 0 {
-					s.copyOne(ctx, peers, c, max(requestTimeout, min(r.pause, client.EvidenceTimeout(maxEvidenceRequestBytes))))
-				}
+				r.at = time.Now().Add(r.pause)
+				s.copyOne(ctx, peers, s.peers(), c, max(requestTimeout, min(r.pause, longest)))
 			}
 			next[string(c.Id)] = r
 		}
@@ -152,30 +172,42 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 	})
 }
 
-func (s *service) copyOne(ctx context.Context, peers *client.Client, c *pb.Conviction, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	evidence, err := peers.Evidence(ctx, s.network.Key, c)
-	if err == nil {
-		wanted := &pb.Evidence{Conviction: c.Id}
-		for _, part := range s.evidence.missing(evidence) {
-			proto.Merge(wanted, part)
+// copyOne asks one peer after another for the parts that are still missing, and returns those peers that answer.
+func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses []string, c *pb.Conviction, timeout time.Duration) []string {
+	return slices.DeleteFunc(addresses, func(address string) (silent bool) {
+		kept, whole := s.evidence.kept(c.Id)
+		if whole {
+			return false
 		}
-		_, err = s.KeepEvidence(ctx, wanted)
-	}
-	if err != nil {
-		slog.Debug("could not copy a conviction's evidence", "conviction", hex.EncodeToString(c.Id), "error", err)
-	}
+		// A peer that is cut off must not be given the time that a slow link needs.
+		probe, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if _, err := peers.Node(address).GetEvidence(probe, &pb.GetEvidenceRequest{}); connect.CodeOf(err) != connect.CodeNotFound {
+			return true
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		evidence, err := peers.Node(address).GetEvidence(ctx, &pb.GetEvidenceRequest{Conviction: c.Id, Except: kept})
+		silent = connect.CodeOf(err) == connect.CodeDeadlineExceeded
+		if err == nil {
+			_, err = s.KeepEvidence(ctx, evidence)
+		}
+		if err != nil {
+			slog.Debug("could not copy a conviction's evidence", "conviction", hex.EncodeToString(c.Id), "node", address, "error", err)
+		}
+		return silent
+	})
 }
 
-// missing returns the parts that have no file.
-func (f *evidenceFolder) missing(e *pb.Evidence) (lacked []*pb.Evidence) {
-	for name, part := range parts(e) {
-		if _, err := os.Stat(f.path(e.Conviction, name)); err != nil {
-			lacked = append(lacked, part)
+// kept names the parts that have a file.
+func (f *evidenceFolder) kept(id []byte) (names []string, whole bool) {
+	all := parts(&pb.Evidence{})
+	for name := range all {
+		if _, err := os.Stat(f.path(id, name)); err == nil {
+			names = append(names, name)
 		}
 	}
-	return lacked
+	return names, len(names) == len(all)
 }
 
 func (s *service) watchEvidence(ctx context.Context) {

@@ -195,8 +195,8 @@ func (s *service) serving() error {
 	if s.machine.Stats().RoundMs == 0 {
 		return errors.New("the ledger has no rules yet")
 	}
-	if !s.hasDisputes() {
-		return errors.New("this node is copying the disputes of the others")
+	if !s.hasCopied() {
+		return errors.New("this node is copying the disputes and evidence of the others")
 	}
 	return nil
 }
@@ -204,6 +204,9 @@ func (s *service) serving() error {
 // hasDisputes reports whether this node has caught up with the others' dockets, so that the next can be replaced.
 // It is for a node whose groups serve, since only that knows its peers.
 func (s *service) hasDisputes() bool { return s.docket.HasCopied(s.peers()) }
+
+// hasCopied is hasDisputes, for the evidence of convictions too.
+func (s *service) hasCopied() bool { return s.hasDisputes() && s.evidence.copied.Load() }
 
 // peers returns the addresses of the other members.
 func (s *service) peers() (addresses []string) {

@@ -12,12 +12,74 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// slowDispute files a dispute with every node. Their reads of its evidence hang until they are freed.
-func (n *network) slowDispute() (request *pb.GetDisputeRequest, free func()) {
+// newLoneNetwork has one node, so that no peer can give it a file again.
+func newLoneNetwork(t *testing.T) *network {
+	n := newNetwork(t)
+	for _, m := range n.members[1:] {
+		n.until(func() bool { return second(n.admin.RemoveMember(n.ctx, &pb.RemoveMemberRequest{Name: m.Name})) == nil })
+	}
+	for _, m := range n.members[1:] {
+		n.stops[m.Name]()
+	}
+	n.members = n.members[:1]
+	return n
+}
+
+// hang makes the reads of a file hang, until they are freed.
+func (n *network) hang(pattern string) (free func()) {
+	files := must(filepath.Glob(n.path(pattern)))
+	require.Len(n, files, 1)
+	file, aside := files[0], n.path("aside")
+	data := must(os.ReadFile(file))
+	require.NoError(n, os.Rename(file, aside))
+	require.NoError(n, syscall.Mkfifo(file, 0o600))
+	pipe := must(os.OpenFile(file, os.O_RDWR, 0))
+	n.Cleanup(func() { pipe.Close() })
+	return func() {
+		require.NoError(n, os.Rename(aside, file))
+		must(pipe.Write(data))
+		require.NoError(n, pipe.Close())
+	}
+}
+
+// replaceSlowly requires that members change only once the new node has been able to read the files.
+func (n *network) replaceSlowly(pattern string, check func(added raft.Member)) {
+	free, added, old := n.hang(pattern), n.newMember("ledger-3"), n.members[0]
+	both := &identity.Network{Key: n.public.Key, PlaylistGroups: n.public.PlaylistGroups, Engine: n.public.Engine, Ledgers: []string{old.Address, added.Address}}
+	n.public = both
+	require.NoError(n, both.Save(n.path("network.json")))
+	n.admin = n.party(proof.RoleAdmin)
+	n.launch(added)
+	// On a busy machine, the time can run out at an earlier step.
+	refused := func(why string, args ...string) {
+		n.until(func() bool {
+			status, said := n.try(append(args, "--timeout=2s")...)
+			require.NotZero(n, status, said)
+			return strings.Contains(said, why)
+		})
+	}
+	refused("ledger-3 is a member, but is still catching up", "add", added.Name, added.Address)
+	n.until(func() bool {
+		return must(n.admin.Node(added.Address).GetNode(n.ctx, &pb.GetNodeRequest{})).CopyingDisputes
+	})
+	refused("is still copying", "remove", old.Name)
+	require.Len(n, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, 2)
+
+	free()
+	n.run(0, "add", added.Name, added.Address, "--timeout=5m")
+	check(added)
+	n.run(0, "remove", old.Name, "--timeout=5m")
+}
+
+func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
+	t.Parallel()
+	n := newLoneNetwork(t)
 	statement := &proof.Source{Channel: "news", Hash: proof.Sum([]byte("source")), DurationMs: 2000}
 	receipt := &proof.Receipt{Job: proof.Job{Channel: "news", Source: proof.Digest(n.public.Key, statement)}, Output: proof.Sum([]byte("wrong")), Worker: n.worker.Key()}
 	n.worker.Sign(n.public.Key, receipt)
@@ -25,47 +87,20 @@ func (n *network) slowDispute() (request *pb.GetDisputeRequest, free func()) {
 		Receipt:  canon.Marshal(receipt),
 		Evidence: &pb.Evidence{SourceStatement: canon.Marshal(statement), Source: []byte("source"), WorkerOutput: []byte("wrong")},
 	}
-	var pipes []*os.File
-	for _, m := range n.members {
-		must(n.gateway.Dockets()(m.Address).FileDispute(n.ctx, dispute))
-	}
-	files := must(filepath.Glob(n.path("*/disputes/*.evidence.v1")))
-	require.Len(n, files, len(n.members))
-	for _, file := range files {
-		require.NoError(n, os.Rename(file, file+".whole"))
-		require.NoError(n, syscall.Mkfifo(file, 0o600))
-		pipes = append(pipes, must(os.OpenFile(file, os.O_RDWR, 0)))
-		pipe := pipes[len(pipes)-1]
-		n.Cleanup(func() { pipe.Close() })
-	}
-	return &pb.GetDisputeRequest{Receipt: dispute.Receipt}, func() {
-		for i, file := range files {
-			require.NoError(n, os.Rename(file+".whole", file))
-			require.NoError(n, pipes[i].Close())
-		}
-	}
+	must(n.gateway.Dockets()(n.members[0].Address).FileDispute(n.ctx, dispute))
+	n.replaceSlowly("*/disputes/*.evidence.v1", func(added raft.Member) {
+		got := must(n.referee.Dockets()(added.Address).GetDispute(n.ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}))
+		require.Equal(t, "wrong", string(got.Evidence.WorkerOutput))
+	})
 }
 
-func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
+func TestMembersChangeOnlyOnceTheEvidenceOfConvictionsIsCopied(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t)
-	dispute, free := n.slowDispute()
-	added, old := n.newMember("ledger-3"), n.members[2]
-	n.launch(added)
-	// On a busy machine, the time can run out at an earlier step.
-	n.until(func() bool {
-		return strings.Contains(n.run(1, "add", added.Name, added.Address, "--timeout=2s"), "ledger-3 is a member, but is still catching up")
+	n := newLoneNetwork(t)
+	c, evidence := n.convictOf(1, []byte("source"))
+	evidence.WorkerOutput = []byte("wrong")
+	must(n.referee.Node(n.members[0].Address).KeepEvidence(n.ctx, evidence))
+	n.replaceSlowly("*/evidence/*.source.v1", func(added raft.Member) {
+		require.Equal(t, "source", string(must(n.admin.Node(added.Address).GetEvidence(n.ctx, &pb.GetEvidenceRequest{Conviction: c.Id})).Source))
 	})
-	n.until(func() bool {
-		return must(n.admin.Node(added.Address).GetNode(n.ctx, &pb.GetNodeRequest{})).CopyingDisputes
-	})
-	n.until(func() bool {
-		return strings.Contains(n.run(1, "remove", old.Name, "--timeout=2s"), "is still copying disputes")
-	})
-	require.Len(t, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, 4)
-
-	free()
-	n.run(0, "add", added.Name, added.Address, "--timeout=5m")
-	require.Equal(t, "wrong", string(must(n.referee.Dockets()(added.Address).GetDispute(n.ctx, dispute)).Evidence.WorkerOutput))
-	n.run(0, "remove", old.Name, "--timeout=5m")
 }

@@ -1984,8 +1984,10 @@ func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conviction    []byte                 `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Conviction []byte                 `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	// The parts to leave out, of "source", "worker" and "referee".
+	Except        []string `protobuf:"bytes,2,rep,name=except,proto3" json:"except,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2023,6 +2025,13 @@ func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
 func (x *GetEvidenceRequest) GetConviction() []byte {
 	if x != nil {
 		return x.Conviction
+	}
+	return nil
+}
+
+func (x *GetEvidenceRequest) GetExcept() []string {
+	if x != nil {
+		return x.Except
 	}
 	return nil
 }
@@ -4315,7 +4324,7 @@ type GetNodeResponse struct {
 	DiskTotalBytes uint64 `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// A write to its folder or its change log has been out for seconds.
 	DiskHung bool `protobuf:"varint,7,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
-	// It has the log, and still fetches its peers' disputes, which are outside that.
+	// It has the log, and still fetches its peers' disputes or the evidence of convictions, which are outside that.
 	CopyingDisputes bool `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -5652,11 +5661,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06source\x18\x03 \x01(\fR\x06source\x12#\n" +
 	"\rworker_output\x18\x04 \x01(\fR\fworkerOutput\x12%\n" +
 	"\x0ereferee_output\x18\x05 \x01(\fR\rrefereeOutput\"\x16\n" +
-	"\x14KeepEvidenceResponse\"4\n" +
+	"\x14KeepEvidenceResponse\"L\n" +
 	"\x12GetEvidenceRequest\x12\x1e\n" +
 	"\n" +
 	"conviction\x18\x01 \x01(\fR\n" +
-	"conviction\"\xe9\x01\n" +
+	"conviction\x12\x16\n" +
+	"\x06except\x18\x02 \x03(\tR\x06except\"\xe9\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
