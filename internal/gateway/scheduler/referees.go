@@ -17,13 +17,14 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 		if first.refereeFailures >= maxRefereeFailures {
 			return nil, nil
 		}
+		s.want(jobs)
 		return s.best(s.referees, jobs, why, needed, (*Worker).room)
 	}
 	pool := slices.DeleteFunc(slices.Clone(s.referees), func(w *Worker) bool {
 		return s.now.Before(w.disputesAfter) || w == first.failedReferee && s.now.Before(first.retrialAt)
 	})
 	if !first.has((*task).isAccused) {
-		return s.best(pool, jobs, why, needed, (*Worker).spareRoom)
+		return s.best(pool, jobs, why, needed, s.spareRoom)
 	}
 	if w, taken := s.best(pool, jobs, why, needed, (*Worker).room); w != nil {
 		return w, taken
@@ -35,6 +36,29 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 		}
 	}
 	return nil, nil
+}
+
+// want notes what a segment needs of the referees that could take it, since its channel's next will need as much.
+func (s *Scheduler) want(jobs []*job) {
+	needed := cost(jobs, purposeReferee)
+	for _, w := range s.referees {
+		if jobs[0].fits(w) && (needed >= w.wanted || !s.now.Before(w.wantedUntil)) {
+			w.wanted, w.wantedUntil = needed, s.now.Add(gapAfter)
+		}
+	}
+}
+
+// spareRoom is what a doubt may take of a referee: at most half of a busy one, and never what the next segment will want.
+// That one would become a gap, and its output one more doubt.
+func (s *Scheduler) spareRoom(w *Worker) work.CPU {
+	var kept work.CPU
+	if w.held > 0 {
+		kept = w.load.Capacity / 2
+	}
+	if s.now.Before(w.wantedUntil) {
+		kept = max(kept, w.wanted)
+	}
+	return w.room() - min(w.room(), kept)
 }
 
 func (a *attempt) triesAccused() bool {

@@ -97,6 +97,9 @@ type Worker struct {
 	accusations   int
 	// A referee that has refused a dispute for lack of room is offered no other before disputesAfter.
 	disputesAfter time.Time
+	// wanted is the most that a segment has lately wanted of a referee, and counts until wantedUntil.
+	wanted      work.CPU
+	wantedUntil time.Time
 }
 
 // Connect adds a link on which a Welcome has just been sent. Any earlier link of that worker must be disconnected first.
@@ -198,14 +201,6 @@ func (w *Worker) room() work.CPU {
 
 // booked reports whether the worker has next to no credit left.
 func (w *Worker) booked() bool { return w.held+w.load.Capacity/someShare > w.load.Credit }
-
-// spareRoom keeps half of a busy referee for segments that wait.
-func (w *Worker) spareRoom() work.CPU {
-	if w.held == 0 {
-		return w.room()
-	}
-	return w.room() - min(w.room(), w.load.Capacity/2)
-}
 
 func (w *Worker) squeezedRoom() work.CPU { return w.room() + w.load.Capacity/squeezeShare }
 
