@@ -16,3 +16,8 @@ A budget of voids for each channel was also considered. It would have made an ho
 **Tests.** `TestGatewayThatLosesASegmentBeforeItsEndPaysNothingForIt` and `TestSenderThatTurnsToAnotherGatewayAndFinishesNowherePays`, in `e2e`.
 
 **Cost.** The first gateway's workers hold their credit until the other has listed the segment, and are not paid for it.
+
+**What is left.** TCP's backoff can turn a cut of 2.4 s into a silence of over 3.65 s. The first gateway then closes the segment, and pays for what came, if the next has not yet listed it.
+The outside checker's `senders` showed that in two segments of 1,767 in one run on three cores, and in none in another. Each paid for 8 frames of 50 twice. With a starved sender, on two cores, there were 16.
+The gateway could wait for the other's decision, but workers give up a source after 4 s. A sender that finished nowhere would then have had their time for nothing. A longer wait at the workers would move this limit to the segment's deadline, and was not tried.
+P10 lets a sender's stall cost the segment in flight, and the loss is only the part of it that had come.

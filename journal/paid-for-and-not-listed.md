@@ -55,6 +55,18 @@ A probe could be free if it ran on a referee, or if a gateway rehearsed a copy a
 While nothing can be listed, each gateway then loses one lowest rendition for each probe, at growing intervals of up to 21 s. Some probe must be paid for, since a trouble can begin at the trailer, and a gateway that never bought again would never recover.
 A machine that lists some segments quickly and stalls on others loses about one in ten of those that it still buys. Each stall is a new onset.
 
+The checker's other scenarios, on three cores, broke no rule of P8. All that they broke of P10 was within this bound or [that for a pause](bought-twice-after-a-pause.md), but for [a silent sender](bought-twice-after-a-hiccup.md) and [a silent referee](silent-referee-loses-checked-rendition.md).
+
+| Scenario | Positions | Paid gaps | Segments bought twice |
+|---|---|---|---|
+| `freezes` | 2,092 | 1, as its gateway woke | 2, which ended as a pause of 12 s began |
+| `links` | 2,313 | 5 | 2, in the first 4 s of a collapsed link |
+| `ledgerpause` | 2,406 | 10, of which 9 ended as a pause of 7 s began | 0 |
+| `sleepers` | 1,958 | 12, all in the backlogs after every worker had been paused | 0 |
+| `starved` | 2,618 | 98, of which 48 were at one onset | 1, in part |
+
+A segment that is listed in part has the same cause, on a smaller scale: a late rendition crosses its cancel, and P8 pays it. That does not trip the breaker, since holding the segment back would lose its other renditions too.
+
 **Cost.** After a long trouble, the first probe can come 15 s late, and channels come back over a few seconds. The first 8 listings of a channel that has had a loss must each take under 3 s, or it has gaps between them.
 Workers are not paid for the start of a segment whose trailer is held back. Each such segment follows a listing of its channel that was paid for, or a loan of evidence.
 

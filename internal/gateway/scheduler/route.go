@@ -41,10 +41,10 @@ const (
 // fill accepts what it can, starts the tasks that the segment lacks, and reports whether it now has them all.
 // Jobs that lack the same kind of task share an attempt, so that the source is sent and decoded once.
 func (s *Scheduler) fill(seg *Segment) (full bool) {
-	for _, j := range seg.jobs {
-		s.accept(j)
-	}
 	for again := true; again; {
+		for _, j := range seg.jobs {
+			s.accept(j)
+		}
 		var lacking [purposes][]*job
 		waits := false
 		for _, j := range seg.allJobs {

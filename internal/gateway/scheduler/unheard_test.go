@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -72,4 +73,26 @@ func TestARefereeVouchesAgainstACopyWhoseLinkHasEnded(t *testing.T) {
 	w.Disconnect(honest.Worker)
 	w.run(settleAfter)
 	requireComplete(t, o)
+}
+
+func TestOutputThatTwoOperatorsMadeIsListedThoughItsRefereeFallsSilentAtTheEnd(t *testing.T) {
+	w := warm(t, 20)
+	w.unlisted, w.dice = true, rand.New(highRolls{})
+	referee := w.fleet[20]
+	o := w.stream(0, func(o *outcome) { o.Resent = true })
+	o.jobs[0].spot = true
+	w.advance(o.Segment)
+	w.run(segmentTime - 2*TickEvery)
+	referee.frozen, referee.lingers = true, true
+	for takenBack := true; takenBack; takenBack = w.Review(o.Segment, Sampled) {
+		w.until(t, func() bool {
+			if referee.aborted && referee.state != gone {
+				w.Disconnect(referee.Worker)
+			}
+			return o.done && !w.Awaits(o.Segment, w.clock)
+		})
+		o.done = false
+	}
+	requireComplete(t, o)
+	require.Less(t, o.age(w.clock), 2*time.Second)
 }
