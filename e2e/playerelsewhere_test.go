@@ -142,3 +142,23 @@ func TestPlayerOnSoundOnlySaysThatTheNextBroadcastHasNone(t *testing.T) {
 		})
 	}
 }
+
+func TestPlayerGoesOnWhenItsChosenQualityLeavesTheLadder(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom", "--ladder", "480p:480:1400,360p:360:700,240p:240:400")
+	encoder := encode(t, c.RTMPURL, tallPicture, withSound)
+	top, bottom := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
+	for p, quality := range map[*player]string{top: "480p", bottom: "240p"} {
+		p.choose(quality)
+		p.shows("#subject", quality)
+	}
+	n.tombola("channel", "ladder", "newsroom", "360p:360:700").ok()
+	encoder.Kill()
+	encode(t, c.RTMPURL, tallPicture, withSound)
+	for _, p := range []*player{top, bottom} {
+		p.shows("#quality", "^Auto 360p$")
+		p.shows("#subject", "360p")
+		p.playsOn("on what is left")
+	}
+}

@@ -266,9 +266,11 @@ export class Session {
   #failed({ type, details, frag, fatal, response }) {
     if (details === ErrorDetails.BUFFER_STALLED_ERROR) this.#stalledAt = performance.now();
     if (details === ErrorDetails.FRAG_GAP && frag) this.#missed(Number(frag.sn));
-    const withdrawn = this.#start.soundOnly && details === ErrorDetails.LEVEL_LOAD_ERROR && response?.code === 404;
+    // Only on Auto does hls.js turn to another rendition.
+    const chosen = this.#start.soundOnly || !this.#hls.autoLevelEnabled;
+    const withdrawn = chosen && details === ErrorDetails.LEVEL_LOAD_ERROR && response?.code === 404;
     if (details === ErrorDetails.LEVEL_EMPTY_ERROR || withdrawn) {
-      // All has aged out or been played, or the ladder has no sound now.
+      // All has aged out or been played, or the rendition has left the ladder.
       // hls.js would ask less and less often, and could not join what comes to what it has.
       const cause = this.#closed ? states.ended : states.late;
       this.#trouble = this.#onScreen || this.#start.from > 0 ? cause : states.starting;
