@@ -48,7 +48,7 @@ The fix also [lost sound that took back its own hole](sound-takes-back-its-hole.
 ## Tests
 
 In `internal/ingest/segmenter`: `TestAJumpInOrNearAPauseOrAMuteLosesNothing`, `TestMixturesOfPausesClumpsMutesAndJumpsLoseNothing` and `TestAKeyframeThatComesLateInANewSizeKeepsTheFramesAfterIt`.
-`TestAShortLeapInAPauseAmongBFramesLosesNoPicture` and `TestAStepBackWhileBothTracksPauseLosesNoSound` are marked as failing.
+`TestAShortLeapInAPauseAmongBFramesLosesNoPicture` and `TestAStepBackWhileBothTracksPauseLosesNoSound` were marked as failing, until [a later fix](jump-is-judged-too-soon.md).
 
 ## Cost
 

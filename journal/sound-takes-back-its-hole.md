@@ -28,7 +28,7 @@ The last was found with 1,200 generated streams that jump within 1.5 s of the en
 ## What is left
 
 In the 31, the clock jumps at about the end of a short pause, or a track comes in clumps, or the mute is about as long as the step back. Most lose some sound.
-`TestAJumpAsAShortPauseEndsLosesNoSound` shows one, and is marked as failing. No fix was tried for those.
+`TestAJumpAsAShortPauseEndsLosesNoSound` shows one. [A later fix](jump-is-judged-too-soon.md) took it up.
 
 ## Tests
 

@@ -24,12 +24,12 @@ A model-run review suspected that a real pause at a file's end could now misplac
 - In 85, video with B-frames paused just before the file's last picture. That picture is shown when the pause begins, and not when it ends. Before the fix it kept its time, and 30 of these had one or two discontinuities.
   No rule can get both this and the stray right. The two files were compared, and have the same frames and timestamps. Only the next file differs, and this one must be listed before that comes.
   Believing up to a second more was tried. A stray of 1 s then lost a picture, so the guess that loses nothing stays.
-- In 9, which the fix did not cause, the pause fell between two files whose sound was sent ahead. The last picture is held to the end of that sound, so the next file's first pictures are shown up to that much late. No fix was tried.
+- In 9, which the fix did not cause, the pause fell between two files whose sound was sent ahead. The last picture is held to the end of that sound, so the next file's first pictures are shown up to that much late. That was [fixed later](upload-fills-time-too-soon.md).
 
 ## Tests
 
 `TestAStrayAtTheEndOfAnUploadCostsNothing` and `TestAJumpNearTheEndOfAnUploadLosesNothing`, in `internal/ingest/segmenter`, with `TestAPauseThatBFramesAnnounceNearTheEndOfAnUploadMovesNoPicture`.
-`TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` and `TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture` are marked as failing.
+`TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` is marked as failing.
 
 ## Cost
 

@@ -27,4 +27,4 @@ A transcoder would repeat the last picture under that sound, over the next segme
 
 ## Cost
 
-Such a source has one more keyframe, and cannot be the `source` rendition. A stream with open GOPs keeps one IDR picture in memory. Sound that is 2 s ahead, or a stream that has had no IDR picture, is still taken for a pause.
+Such a source has one more keyframe, and cannot be the `source` rendition. A stream with open GOPs keeps one IDR picture in memory. In a stream that has had no IDR picture, the lead is still taken for a pause. So was one of 2 s, until [a later fix](upload-fills-time-too-soon.md).

@@ -16,7 +16,15 @@ import (
 // Each such source ends with a copy of an IDR picture, which ffmpeg must decode without complaint and leave out.
 func TestUploadsWhoseSoundIsSentAheadPlay(t *testing.T) {
 	t.Parallel()
-	const lead = 700 * mpegts.TicksPerMs
+	uploadsPlay(t, 700*mpegts.TicksPerMs)
+}
+
+func TestUploadsWhoseSoundIsThreeSecondsAheadPlay(t *testing.T) {
+	t.Parallel()
+	uploadsPlay(t, 3000*mpegts.TicksPerMs)
+}
+
+func uploadsPlay(t *testing.T, lead mpegts.Time) {
 	type frame struct {
 		mpegts.Frame
 		codec mpegts.Codec
@@ -45,6 +53,7 @@ func TestUploadsWhoseSoundIsSentAheadPlay(t *testing.T) {
 				rendition = append(rendition, output...)
 				return nil
 			}), new(segmenter.Upload)
+			cutter.Expect(true, true)
 			for i, f := range frames {
 				require.NoError(t, upload.Add(f.codec, f.Frame))
 				if i+1 == len(frames) || frames[i+1].codec != mpegts.AAC && frames[i+1].Key && frames[i+1].DTS != info.Video.Units[0].DTS {

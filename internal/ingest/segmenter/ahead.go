@@ -13,10 +13,17 @@ import (
 // A transcoder repeats the last picture for as long as there is sound, or until a frame that is not kept. So the source ends with one.
 // It is a copy of an IDR picture, which can be decoded anywhere, and disturbs no frame before it.
 
-// soundLeads reports whether the sound in hand runs past the pictures only because it was sent sooner, and the segment can say so.
-func (s *Segmenter) soundLeads() bool {
-	v := &s.video
-	return v.unshown() > 0 && s.videoFlows() && s.clock.video.idle <= slack && v.lastIDR() != nil
+// soundLead returns how much of the sound is being listed before the pictures of its time can have come. It is 0 if a segment cannot say so.
+func (s *Segmenter) soundLead() ticks {
+	if !s.flushing || s.video.lastIDR() == nil {
+		return 0
+	}
+	return s.interleaver.behind(&s.interleaver.video)
+}
+
+// soundWentAhead reports whether earlier segments have had the sound with which this one begins.
+func (s *Segmenter) soundWentAhead() bool {
+	return s.tracks.audio != 0 && s.audio.listed > s.start+slack
 }
 
 // lastIDR returns the data of the latest IDR picture, or nil.
@@ -30,13 +37,14 @@ func (v *videoTrack) lastIDR() []byte {
 }
 
 // stopper returns the frame that ends a source whose sound outlasts the last of all its pictures, if it needs one.
-func (s *Segmenter) stopper(p plan, audioFrames int) []mpegts.Frame {
+func (s *Segmenter) stopper(p plan, audioFrames int, end ticks) []mpegts.Frame {
 	// A cap on the frame rate may drop the last pictures.
 	const margin = 100 * ms
 	v := &s.video
-	if p.kept == 0 || p.shown < v.top || s.audio.frames[audioFrames-1].pts-v.top <= validate.LongestStill-margin || !s.soundLeads() {
+	last := s.audio.frames[audioFrames-1].pts
+	if p.kept == 0 || p.shown < v.top || last-v.top <= validate.LongestStill-margin || last <= end+margin || s.soundLead() == 0 {
 		return nil
 	}
-	at := (max(v.top+min(v.step(), margin), v.frames[len(v.frames)-1].dts+1) - s.offset).stamp()
+	at := (max(v.top+min(v.step(), margin), end-v.step(), v.frames[len(v.frames)-1].dts+1) - s.offset).stamp()
 	return []mpegts.Frame{{PTS: at, DTS: at, Key: true, Data: v.lastIDR()}}
 }

@@ -1,6 +1,7 @@
 package segmenter_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -130,13 +131,52 @@ func TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture(t *testing.T) {
 	require.Empty(t, misplacedByAPause(t, shoot(t, 30, pyramid), 1, 1500, mixture{bundle: 1}), "a picture was moved")
 }
 
-// The file's sound reaches past the next keyframe, and the last picture is held for it. See journal/upload-ends-in-stray.md.
+// The file's sound reaches past the next keyframe, so the last picture must not be held for all of it.
 func TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "a picture was moved") {
-		return
-	}
 	require.Empty(t, misplacedByAPause(t, shoot(t, 30, x264+"keyint=45:bframes=0"), 0, 1500, mixture{bundle: 1, lag: -300}), "a picture was moved")
+}
+
+// requireEachAtItsTime uploads a mixture, and demands every frame once, at its own time, with no picture of any rendition over another.
+func (m mixture) requireEachAtItsTime(t *testing.T, f film) {
+	name := fmt.Sprintf("%s, %+v", f.name, m)
+	inputs, times := m.inputs(f)
+	v := upload(t, inputs)
+	requireAllOnce(t, v, inputs, name)
+	pictures, sounds := v.played()
+	for n, shown := range pictures {
+		require.InDelta(t, times[n], int64(shown[0].at), 2*milli, "picture %d of %s", n, name)
+	}
+	for n, heard := range sounds {
+		require.InDelta(t, filmStart+int64(n)*audioStep, int64(heard[0].at), 2*milli, "sound %d of %s", n, name)
+	}
+	var last mpegts.Time
+	for _, seg := range v.segments {
+		e, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: seg.DurationMs, LeadIn: seg.LeadIn, Frames: seg.Frames}, seg.Data)
+		require.NoError(t, err)
+		// The first files and the last may have no sound, and so may a pause whose sound is seconds late.
+		if at := e.Times[0].Sub(filmStart); at > 8*second && at < 15*second && (m.lag < 1000 || m.pauses == nil) {
+			require.False(t, seg.Discontinuity, name)
+		}
+		for _, slot := range e.Slots(proof.DefaultLadder()[0]) {
+			require.Positive(t, slot.Time.Sub(last), name)
+			last = slot.Time
+		}
+	}
+}
+
+func TestUploadsWhoseSoundIsSecondsAheadOrLateKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	for i, f := range films(t) {
+		for k, lag := range []int64{-3000, -1200, 500, 3000} {
+			plain := mixture{bundle: []int{1, 4, 16}[(i+k)%3], lag: lag}
+			paused, muted := plain, plain
+			paused.pauses, muted.mutes = spans{{9100, 3150}}, spans{{8000, 3400}}
+			for _, m := range []mixture{plain, paused, muted} {
+				m.requireEachAtItsTime(t, f)
+			}
+		}
+	}
 }
 
 func TestUploadsWhoseSoundIsSentAheadAreEachListedWhole(t *testing.T) {

@@ -31,13 +31,15 @@ type audioFrame struct {
 	// offset is what has been added to the sender's timestamp, and jumped says that it changes here.
 	offset ticks
 	jumped bool
+	// idle is how much video came between the frame before and this one.
+	idle ticks
 }
 
 type audioTrack struct {
 	frames []audioFrame
 	begun  bool
-	// next is when the next frame is due.
-	next ticks
+	// next is when the next frame is due, and listed when the last that has been in a segment begins.
+	next, listed ticks
 	// alone is how much audio has come since the last video frame, and run how much in the latest message.
 	alone, run ticks
 	// rest is the start of a frame that goes on in the next PES packet.

@@ -29,8 +29,8 @@ type openSegment struct {
 	frameRate          uint32
 	// videoSent and audioSent index the tracks' frames.
 	videoSent, audioSent, bytes int
-	// keyTime is when the source's first video frame is shown. The cut may not come before floor.
-	keyTime, floor ticks
+	// keyTime is when the source's first video frame is shown, and first when the first that is kept is. The cut may not come before floor.
+	keyTime, first, floor ticks
 	// reached is how far it is sure to last, by its video or, in a pause, by its audio.
 	reached ticks
 }
@@ -88,11 +88,14 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 		if v.anyShown() && s.expectsAudio() && p.first-s.start > validate.LongestStill {
 			return nil // It will need the last picture, if audio comes.
 		}
+		if v.anyShown() && v.awaits() > 0 && p.first == s.announced(s.start) {
+			return nil // It may yet be put off.
+		}
 		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() || s.rateInDoubt(p.first) {
 			return nil
 		}
 		s.openSegment(p.preRoll, true, s.expectsAudio(), s.target)
-		s.open.keyTime, s.open.floor = v.frames[p.from].pts, p.first+1
+		s.open.keyTime, s.open.first, s.open.floor = v.frames[p.from].pts, p.first, p.first+1
 		// Its keyframe is settled, so the GOP before will not be needed.
 		v.dropBefore(p.from)
 		p = v.plan(limit)
@@ -157,7 +160,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 		audio = mpegts.AAC
 	}
 	header.Discontinuity = s.discontinuous(now)
-	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, floor: -forever, reached: s.start}
+	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, first: -forever, floor: -forever, reached: s.start}
 	s.open.frameRate = header.FrameRate
 }
 
@@ -169,8 +172,8 @@ func (s *Segmenter) discontinuous(now tracks) bool {
 func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o := s.open
 	video, audio := s.video.source(p, o.videoSent, s.offset), s.audio.source(o.audioSent, audioFrames, s.offset)
-	if c.Last && audioFrames > 0 && s.audio.frames[audioFrames-1].pts > s.start+ticks(c.Ms)*ms {
-		video = append(video, s.stopper(p, audioFrames)...)
+	if c.Last && audioFrames > 0 {
+		video = append(video, s.stopper(p, audioFrames, s.start+ticks(c.Ms)*ms)...)
 	}
 	if len(video)+len(audio) == 0 && !c.Last {
 		return nil

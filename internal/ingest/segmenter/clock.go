@@ -57,6 +57,7 @@ func (s *Segmenter) clockVideo(p picture) error {
 }
 
 func (s *Segmenter) clockAudio(f audioFrame, follows bool) error {
+	s.clock.audio.expected, s.clock.audio.run = true, s.audio.run
 	return s.arrive(&s.clock.audio, arrival{queued: queued{at: f.pts, length: f.duration, sound: f}, follows: follows})
 }
 
@@ -98,7 +99,7 @@ func (s *Segmenter) pass(own *pacer) error {
 	own.held, c.bytes = slices.Delete(own.held, 0, 1), c.bytes-a.bytes()
 	own.guessed = a.guessed
 	if own.audio {
-		a.sound.jumped = a.jumped
+		a.sound.jumped, a.sound.idle = a.jumped, a.idle
 		return s.passSound(a.sound, at)
 	}
 	p, step, pace := a.picture, at-own.last, own.pace()

@@ -110,8 +110,8 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	audio := s.audio.before(s.audioEnd(max(end, audioEnd)))
 	if audio > 0 {
 		now.audio = s.audio.frames[0].format
-	} else if end-s.start < minLocked {
-		now.audio = s.tracks.audio // Too short to show that the audio has stopped.
+	} else if end-s.start < minLocked || s.soundWentAhead() {
+		now.audio = s.tracks.audio // Nothing shows that the audio has stopped.
 	}
 	var err error
 	if p.kept == 0 && audio == 0 {
@@ -124,6 +124,9 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 		s.broken, s.tracks = false, now
 	}
 	s.video.drop(p)
+	if audio > 0 {
+		s.audio.listed = s.audio.frames[audio-1].pts
+	}
 	s.audio.frames = slices.Delete(s.audio.frames, 0, audio)
 
 	// Targets keep to a grid, so that errors do not add up.
@@ -131,6 +134,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 		s.target = end + length
 	}
 	s.start, s.open, s.fresh, s.cutEarly = end, nil, false, false
+	s.video.keepOutOf(s.target)
 	return err
 }
 

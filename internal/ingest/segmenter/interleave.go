@@ -65,6 +65,7 @@ type interleaver struct {
 func (s *Segmenter) Expect(video, audio bool) {
 	m := &s.interleaver
 	m.video.expected, m.audio.expected = video || m.video.expected, audio || m.audio.expected
+	s.clock.audio.expected = m.audio.expected
 }
 
 func (s *Segmenter) queueVideo(p picture) error {
@@ -195,14 +196,17 @@ func (s *Segmenter) releaseAll() error {
 	}
 	// Audio that is only behind will be in the next file.
 	m := &s.interleaver
-	if len(m.video.queue) > 0 && m.video.newest-m.audio.otherWas >= minLocked && m.video.newest-m.audio.newest >= minLocked {
+	if len(m.video.queue) > 0 && m.video.newest-m.audio.otherWas >= minLocked {
 		m.audio.absent = true
 	}
 	if err := s.releaseQueues(); err != nil || !m.audio.absent {
 		return err
 	}
-	return s.fill(m.mute.last)
+	return s.fill(min(m.mute.last, m.video.newest-m.behind(&m.audio)))
 }
+
+// behind returns how far before the other track's newest frame a lane's next may yet be. A lag is known only to within a picture.
+func (m *interleaver) behind(l *lane) ticks { return l.lag + max(min(l.lag, m.video.step, slack), 0) }
 
 func (s *Segmenter) release(l *lane) error {
 	m := &s.interleaver
@@ -212,7 +216,7 @@ func (s *Segmenter) release(l *lane) error {
 	} else {
 		l.queue[0], l.queue = queued{}, l.queue[1:]
 	}
-	if m.bytes -= q.bytes(); s.clock.leaps(&q, &s.video) {
+	if m.bytes -= q.bytes(); s.clock.leaps(&q, &s.video, s.soundLead()) {
 		m.mute.first, m.mute.last, m.mute.filling = q.at, q.at, false
 		if err := s.skipTo(q.at); err != nil {
 			return err

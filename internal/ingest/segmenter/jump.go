@@ -25,6 +25,9 @@ func (c *clock) place(own *pacer, final bool) bool {
 		c.reunite()
 	}
 	s := step{by: own.strayed(), idle: own.held[0].idle}
+	if s.idle-s.by > other.run+jitter {
+		own.lulledAt = own.at(0)
+	}
 	if s.by == 0 {
 		if !own.audio && !own.mendDisplay() {
 			if !final {
@@ -39,7 +42,7 @@ func (c *clock) place(own *pacer, final bool) bool {
 	if s.idle <= slack+own.pace() {
 		s.idle = 0
 	}
-	s.jumps = own.goesBack(s.by) || c.outruns(own, other, s.idle)
+	s.jumps = own.goesBack(s.by) || own.undercuts(other) || c.outruns(own, other, s.idle)
 	return c.placeStep(own, other, s, final)
 }
 
@@ -61,7 +64,7 @@ func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
 	// A track that has paused is expected about where the other has got to.
 	paused := s.idle > 0 && s.by > 0 && (s.by <= s.idle+pause || own.at(0) <= other.last+pause)
 	// A mute that seems shorter than it was may hide the step back that the video has yet to prove.
-	short := s.by < s.idle/2 || own.audio && other.strayed() < -jitter && s.by < own.lapse()+other.strayed()/2
+	short := s.by < s.idle/2 || own.undercuts(other) || own.audio && other.strayed() < -jitter && s.by < own.lapse()+other.strayed()/2
 	if paused && !short && !joins && len(own.held) <= own.waking() {
 		return own.wake(other, final)
 	}
@@ -81,7 +84,7 @@ func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
 	} else if unsure || other.begun && !joins && !hidden && (own.audio || s.jumps && defers) {
 		proof = audioProof
 	}
-	if lasted < proof && !final {
+	if !final && (lasted < proof || !own.audio && s.jumps && !joins && lasted < videoLead && c.soundIsToCome()) {
 		return false
 	}
 	switch {
@@ -160,6 +163,12 @@ func (c *clock) soundMeasures(s step) bool {
 	return (s.idle > 0 || announced > 0) && announced <= s.idle+pause && (len(sound) == 0 || sound[0].idle <= basePatience)
 }
 
+// soundIsToCome reports whether the sound has yet to reach the video's step. Only then does it show how much room a jump must leave for it.
+func (c *clock) soundIsToCome() bool {
+	v, a := &c.video, &c.audio
+	return a.expected && (!a.begun || a.strayed() == 0 && a.idle <= videoLead && !a.wokeSince(v.last) && a.last < v.last+v.ahead+v.held[0].idle+a.run+jitter/2)
+}
+
 // joins reports whether a step fits better with the other track's offset than with its own.
 func (c *clock) joins(own, other *pacer, s step) bool {
 	by := other.offset - own.offset
@@ -178,7 +187,7 @@ func (c *clock) joins(own, other *pacer, s step) bool {
 	// If the other has paused, it would have gone on with this one.
 	there := other.reached() + max(other.idle-(own.reached()-own.due()), 0)
 	miss := func(strayed ticks) ticks {
-		return min(apart(strayed, 0), apart(strayed, s.idle), apart(own.due()+strayed, there))
+		return min(apart(strayed, 0), apart(strayed, own.held[0].idle), apart(own.due()+strayed, there))
 	}
 	allowed := min(miss(s.by), skew)
 	// Arrival measures a pause only roughly, and a jump that came during one was most likely of both tracks.
@@ -190,6 +199,11 @@ func (c *clock) joins(own, other *pacer, s step) bool {
 
 func (p *pacer) goesBack(strayed ticks) bool {
 	return strayed+max(p.pace()-jitter/2, 0) < -jitter
+}
+
+// undercuts reports whether a step forward ends well before the pause that the pictures have announced, and not where the sound is.
+func (p *pacer) undercuts(sound *pacer) bool {
+	return p.strayed() > jitter && p.at(0) < p.last+p.announced()-2*maxDelay*p.pace()-jitter && apart(p.at(0), sound.last) > pause
 }
 
 // move notes that a track has gone on from another time than was due. A pause says nothing of its clock.
@@ -227,11 +241,12 @@ func (c *clock) outruns(own, other *pacer, idle ticks) bool {
 }
 
 // leaps takes the frames of both tracks in the order of their times, and reports whether one ends a pause of all. That moves neither track.
-func (c *clock) leaps(q *queued, video *videoTrack) bool {
+// Sound that is taken before its turn may end a mute whose pictures are yet to come.
+func (c *clock) leaps(q *queued, video *videoTrack, soundLead ticks) bool {
 	if c.reached == nil {
 		c.reached = new(q.at)
 	}
-	gap := q.at - *c.reached
+	gap := q.at - min(q.sound.idle, soundLead) - *c.reached
 	*c.reached = max(*c.reached, q.at+q.length)
 	if video.begun() && video.steps[1] == 0 {
 		return gap > maxLength // Its pace is not known yet.
@@ -276,7 +291,7 @@ func (c *clock) keepUp(own, other *pacer) {
 func (c *clock) jump(own, other *pacer, to ticks) {
 	by := to - own.at(0)
 	// If the audio has jumped as well, the timeline leaves room for both.
-	if theirs := other.offset - other.strayed() - own.offset; !own.audio && other.strayed() != 0 && theirs > by && theirs-by < min(apart(by, 0), skew) {
+	if theirs := other.offset - other.strayed() - own.offset; !own.audio && other.strayed() != 0 && theirs > by && theirs-by < min(max(apart(by, 0), own.held[0].idle+other.run+jitter), skew) {
 		by = theirs
 	}
 	// The other track will not follow a step that only takes back this one's last hole.
@@ -321,7 +336,9 @@ func (c *clock) parted() bool {
 // reunite gives the audio the video's offset, unless the video has had its part in the audio's step back during a pause.
 func (c *clock) reunite() {
 	v, a := &c.video, &c.audio
-	if back := a.offset - v.offset; back > 0 && c.jumper == a && c.jumpedAt > -forever && v.wokeSince(c.jumpedAt-back) && v.hole.end <= c.jumpedAt+basePatience {
+	back := a.offset - v.offset
+	paused := v.lulledAt >= c.jumpedAt-back-slack || v.wokeSince(c.jumpedAt-back) && v.hole.end <= c.jumpedAt+basePatience
+	if back > 0 && c.jumper == a && c.jumpedAt > -forever && paused {
 		v.lengthenPause(a.offset)
 		return
 	}

@@ -134,29 +134,81 @@ func TestMixturesOfPausesClumpsMutesAndJumpsLoseNothing(t *testing.T) {
 	}
 }
 
-// The pictures that end the pause were stamped before the leap, and are listed before their B-frames come. See journal/jumps-in-pauses.md.
+// The pictures that end the pause were stamped before the leap, so their time passes before their B-frames come.
 func TestAShortLeapInAPauseAmongBFramesLosesNoPicture(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "a picture was lost") {
-		return
-	}
-	mixture{film: 2, bundle: 4, lag: -131, pauses: spans{{3783, 11_486}}, jumps: spans{{6318, 3312}}}.play(t, films(t))
+	all := films(t)
+	mixture{film: 2, bundle: 4, lag: -131, pauses: spans{{3783, 11_486}}, jumps: spans{{6318, 3312}}}.play(t, all)
+	mixture{film: 0, bundle: 4, lag: 92, pauses: spans{{7132, 11_455}}, jumps: spans{{11_529, 1726}}}.play(t, all)
+	mixture{film: 3, bundle: 4, lag: -132, videoClump: 471, pauses: spans{{5718, 3559}}, jumps: spans{{6771, 1117}}}.play(t, all)
+	mixture{film: 0, bundle: 16, lag: 460, pauses: spans{{2275, 6811}}, mutes: spans{{2830, 5535}}, jumps: spans{{5886, 750}}, silent: true}.play(t, all)
 }
 
-// Neither track can measure the jump. See journal/jumps-in-pauses.md.
+// Only the pictures that announced the end of the pause show the jump.
 func TestAStepBackWhileBothTracksPauseLosesNoSound(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "sound was lost") {
-		return
-	}
 	mixture{film: 2, bundle: 1, lag: 482, videoClump: 1107, pauses: spans{{4900, 7246}}, mutes: spans{{9565, 3292}}, jumps: spans{{11_473, -5159}}, silent: true}.play(t, films(t))
 }
 
-// The video measures the jump with its own pause in it, and the sound then overlaps. See journal/jumps-in-pauses.md.
+// The video's step has its own pause in it, so only the sound can measure the jump.
 func TestAJumpAsAShortPauseEndsLosesNoSound(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	mixture{film: 1, bundle: 4, lag: 405, pauses: spans{{4057, 100}}, jumps: spans{{4179, 3600_000}}}.play(t, all)
+	mixture{film: 4, bundle: 16, lag: 447, pauses: spans{{5108, 312}}, jumps: spans{{5129, -11_934}}}.play(t, all)
+	mixture{film: 4, bundle: 1, lag: -164, pauses: spans{{2405, 428}}, jumps: spans{{2410, -779}}}.play(t, all)
+}
+
+// The video's timestamps show no step at all.
+func TestAStepBackAsLongAsItsPauseLosesNoSound(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	mixture{film: 5, bundle: 1, lag: 302, pauses: spans{{2497, 780}}, jumps: spans{{2761, -813}}}.play(t, all)
+	mixture{film: 1, bundle: 16, lag: 315, pauses: spans{{7244, 811}}, jumps: spans{{7951, -895}}}.play(t, all)
+}
+
+func TestAJumpBeforeTheFirstSoundHasComeLosesNoSound(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	for film := range all {
+		for i, by := range []int64{-3600_000, -4683, -917, 3600_000} {
+			mixture{film: film, bundle: []int{1, 4, 16}[(film+i)%3], lag: 450, jumps: spans{{350, by}}}.play(t, all)
+		}
+	}
+}
+
+// The leap looks like a pause of both tracks, through which the sound has had time to come. See journal/jump-is-judged-too-soon.md.
+func TestALeapSoonAfterAMuteLosesNoLateSound(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "sound was lost") {
 		return
 	}
-	mixture{film: 1, bundle: 4, lag: 405, pauses: spans{{4057, 100}}, jumps: spans{{4179, 3600_000}}}.play(t, films(t))
+	mixture{film: 0, bundle: 1, lag: 499, mutes: spans{{6456, 2415}}, jumps: spans{{9156, 5381}}}.play(t, films(t))
+}
+
+// The sound returns before the video has shown the step, and seems only late. See journal/jump-is-judged-too-soon.md.
+func TestAStepBackAsAMuteEndsLosesNoSound(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "sound was lost") {
+		return
+	}
+	mixture{film: 3, bundle: 1, lag: -214, mutes: spans{{5183, 3261}}, jumps: spans{{8375, -950}}}.play(t, films(t))
+}
+
+// The sound's steps look like a stray, and the video's like a pause. See journal/jump-is-judged-too-soon.md.
+func TestAfterThreeJumpsWithinASecondTheSoundIsInSync(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the sync at") {
+		return
+	}
+	mixture{film: 5, bundle: 16, lag: -178, jumps: spans{{7604, 10_110}, {7885, 6832}, {8185, -6725}}}.play(t, films(t))
+}
+
+// The video's first frame looks like a stray, and the sound then seems to step back alone. See journal/jump-is-judged-too-soon.md.
+func TestAStepBackAfterTheFirstFrameLosesNoSound(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "sound was lost") {
+		return
+	}
+	mixture{film: 4, bundle: 4, lag: -17, jumps: spans{{14, -1038}}}.play(t, films(t))
 }

@@ -28,7 +28,7 @@ func (s *Segmenter) passVideo(q queued) error {
 	if len(m.audio.queue) > 0 {
 		err = s.fill(min(q.at, m.audio.queue[0].at))
 	} else if m.audio.absent {
-		err = s.fill(q.at - jitter) // Sound that returns may be a little later than it was.
+		err = s.fill(min(q.at-jitter, m.video.newest-m.behind(&m.audio))) // Sound that returns may be a little later than it was.
 	}
 	if err != nil {
 		return err

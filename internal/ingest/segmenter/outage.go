@@ -85,7 +85,8 @@ func (o *outage) add(p *picture, place int) {
 		if from, to := o.run[place-1], o.run[place]; p.pts.Sub(from.pts) <= 0 || p.pts.Sub(to.pts) >= 0 {
 			// Counted from the later one, since the earlier may be from before the order started again.
 			share := min(p.orderStep()*int64(maxWaiting), to.order-from.order)
-			p.pts = to.pts.Add(-to.pts.Sub(from.pts) * min(to.order-p.Order, share-1) / share)
+			span := min(to.pts.Sub(from.pts), int64(slack)) // More is a pause.
+			p.pts = to.pts.Add(-span * min(to.order-p.Order, share-1) / share)
 			p.dts = o.lastDTS.Add(1)
 		}
 	}

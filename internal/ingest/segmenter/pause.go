@@ -35,7 +35,7 @@ func (s *Segmenter) stillUntil(now ticks) ticks {
 // The frames from which that is decoded become its pre-roll. Its captions have been shown, and are taken out.
 func (s *Segmenter) holdPicture(end ticks) {
 	v := &s.video
-	if s.open != nil || !v.anyShown() || s.start <= v.shown || s.audio.before(end) == 0 {
+	if s.open != nil || !v.anyShown() || s.start <= v.shown || s.audio.before(end) == 0 && !s.soundWentAhead() {
 		return
 	}
 	if p := v.plan(forever); p.kept > 0 && p.first-s.start <= validate.LongestStill {

@@ -66,6 +66,8 @@ type Segmenter struct {
 	tracks tracks
 	// horizon, if set, is where the upload that is being added ends.
 	horizon *mpegts.Time
+	// flushing says that frames are being listed without their wait for the other track.
+	flushing bool
 }
 
 type tracks struct {
@@ -78,7 +80,7 @@ type tracks struct {
 
 // New returns a segmenter that calls emit with each chunk.
 func New(emit func(Chunk) error) *Segmenter {
-	return &Segmenter{emit: emit, clock: clock{audio: pacer{audio: true}}, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
+	return &Segmenter{emit: emit, clock: clock{video: pacer{lulledAt: -forever}, audio: pacer{audio: true}}, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
 }
 
 // Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.
@@ -110,6 +112,8 @@ func (s *Segmenter) Flush() error {
 	if err := s.releaseFrames(); err != nil {
 		return err
 	}
+	s.flushing = true
+	defer func() { s.flushing = false }()
 	if err := s.releaseAll(); err != nil {
 		return err
 	}
@@ -121,6 +125,9 @@ func (s *Segmenter) flushTimeline() error {
 	// breaks off, it gets no segment of its own, which would tell players that the video has gone.
 	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
 		a.frames = nil
+	}
+	if err := s.takeUp(s.audio.next - s.soundLead()); err != nil {
+		return err
 	}
 	return s.drain()
 }
@@ -172,8 +179,8 @@ func (s *Segmenter) end() ticks {
 	if s.video.unshown() > 0 {
 		end = max(end, s.video.end())
 	}
-	if len(s.audio.frames) > 0 && (s.video.unshown() == 0 || s.audio.next > end+slack && !s.soundLeads()) {
-		end = max(end, s.audio.next)
+	if heard := s.audio.next - s.soundLead(); len(s.audio.frames) > 0 && (s.video.unshown() == 0 || heard > end+slack) {
+		end = max(end, heard)
 	}
 	return end
 }

@@ -20,7 +20,10 @@ const (
 
 // A pacer follows one track's timestamps.
 type pacer struct {
-	audio, begun bool
+	// expected says that the stream has declared the track.
+	audio, expected, begun bool
+	// run is how long its latest message lasts, if it is sound.
+	run ticks
 	// offset takes the sender's timestamps to the timeline, where last is the time of the last frame that has passed.
 	offset, last ticks
 	// ahead is how long after that the last of the pictures that have passed is shown.
@@ -37,6 +40,8 @@ type pacer struct {
 	// moved is its last move of more than jitter, and movedAt is when that was.
 	moved, movedAt ticks
 	hole           hole
+	// lulledAt is the time of its last frame that came after a longer wait than its timestamp shows.
+	lulledAt ticks
 	// far counts the frames in a row that were far behind the other track, and farSince is where that was when they became too many.
 	far      int
 	farSince ticks

@@ -50,6 +50,9 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 			return err
 		}
 	}
+	if err := s.takeUp(f.dts); err != nil {
+		return err
+	}
 	s.admitLate(&f)
 	// B-frames that are shown before an earlier frame stay with it, on the old clock.
 	jumped := in.offset != v.offset && in.offset != s.offset && (in.Key || f.pts > v.top) || !v.begun() && in.offset != s.offset
@@ -120,8 +123,10 @@ func (s *Segmenter) skipTo(t ticks) error {
 	if !s.running || t < s.start || s.broken && len(a.frames) == 0 && v.plan(t-pause).kept == 0 {
 		return nil
 	}
-	s.carryOver(t)
 	// B-frames may have been decoded before the pause, to be shown after it.
+	if first := s.announced(a.next); first < t && a.next >= v.last+slack {
+		v.putOffFrom(first, t)
+	}
 	end, p := s.start, v.plan(t)
 	if p.kept > 0 {
 		end = max(end, p.shown+v.step())
@@ -142,31 +147,9 @@ func (s *Segmenter) skipTo(t ticks) error {
 		a.frames[i].pts += max(t-a.next, 0)
 	}
 	s.begin(t)
+	v.keepOutOf(s.target)
 	v.skippedTo = true
 	return nil
-}
-
-// carryOver moves the pictures that are to end a pause of the video, if the sound leaps over them to t. They were stamped before the leap.
-func (s *Segmenter) carryOver(t ticks) {
-	v, from := &s.video, s.audio.next
-	if s.open != nil {
-		from = max(from, s.open.floor)
-	}
-	first := t
-	for _, f := range v.frames {
-		if f.pts > from {
-			first = min(first, f.pts)
-		}
-	}
-	if from < v.last+slack || first == t {
-		return
-	}
-	for i := range v.frames {
-		if f := &v.frames[i]; f.pts > from {
-			f.pts += t - first
-		}
-	}
-	v.top += t - first
 }
 
 // skipVideo drops a frame that cannot be decoded. Before the first segment, its audio goes too:
@@ -268,7 +251,7 @@ func (s *Segmenter) placeAudio(f audioFrame) error {
 	if n > 0 && f.format != a.frames[n-1].format || s.open != nil && !s.open.hasAudio {
 		s.target = max(min(s.target, f.pts), s.start+ms)
 	}
-	for f.pts >= s.target && !s.endsSoon(f.pts, f.duration) && (s.stillUntil(f.pts) >= s.target || f.pts >= s.target+2*skew) {
+	for now := f.pts - s.soundLead(); now >= s.target && !s.endsSoon(now, f.duration) && (s.stillUntil(now) >= s.target || now >= s.target+2*skew); {
 		if err := s.cut(s.target, s.target); err != nil {
 			return err
 		}
@@ -277,5 +260,5 @@ func (s *Segmenter) placeAudio(f audioFrame) error {
 		return errStuck
 	}
 	a.frames, a.begun, a.next, a.alone = append(a.frames, f), true, f.pts+f.duration, a.alone+f.duration
-	return nil
+	return s.putOffOverdue()
 }

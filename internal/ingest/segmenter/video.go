@@ -53,6 +53,8 @@ type videoTrack struct {
 	skippedTo bool
 	// late, if set, says that a picture has been held, and counts the frames since then whose time it had taken.
 	late *int
+	// putOff, if set, is the time from which the pictures wait that were to end a pause.
+	putOff *ticks
 	// skipped counts the frames that came while there was no keyframe to decode them from.
 	skipped int
 	// skippedFor is how long those lasted, and skippedAt is the time of the last.
