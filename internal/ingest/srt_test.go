@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"encoding/binary"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
@@ -104,4 +106,29 @@ func relay(t *testing.T, server string, change func(datagram []byte)) string {
 		}
 	}()
 	return near.LocalAddr().String()
+}
+
+func TestAServerThatStopsTakesAllTheSRTThatItHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.PeerLatency = key, 2*time.Second
+	conn, err := gosrt.Dial("srt", w.srt, config)
+	require.NoError(t, err)
+	defer conn.Close()
+	sent := uint64(0)
+	// The third piece shows that the last frame of the second is whole.
+	for packet := range slices.Chunk(slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)), 7*mpegts.PacketBytes) {
+		_, err := conn.Write(packet)
+		require.NoError(t, err)
+		sent++
+	}
+	await(t, "the acknowledgement", func() bool {
+		var stats gosrt.Statistics
+		conn.Stats(&stats)
+		return stats.Accumulated.PktSentUnique == sent && stats.Instantaneous.PktSendBuf == 0
+	})
+	w.stop()
+	assert.GreaterOrEqual(t, w.frames(), 120)
+	assert.False(t, w.ended(), "the encoder may go on at another gateway")
 }

@@ -74,13 +74,14 @@ func URL(address, streamKey string) string {
 	return "srt://" + address + "?streamid=" + streamKey + "&linger=5"
 }
 
-// Serve takes broadcasts until ctx ends. It then closes the listener, and
+// Serve takes broadcasts until serving ends. It then plays out what it has acknowledged, closes the listener, and
 // returns nil once the segments in hand are decided.
-func Serve(ctx context.Context, s *ingest.Server, listener *Listener) error {
-	ctx, cancel := ingest.UntilStopped(ctx)
+func Serve(serving context.Context, s *ingest.Server, listener *Listener) error {
+	ctx, cancel := ingest.UntilStopped(context.WithoutCancel(serving))
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	defer cancel()
+	defer context.AfterFunc(serving, func() { listener.log.playOut(ctx); cancel() })()
 	context.AfterFunc(ctx, listener.Close)
 	conns.Go(func() { listener.log.reportRejections(ctx, s) })
 	for {
@@ -90,6 +91,8 @@ func Serve(ctx context.Context, s *ingest.Server, listener *Listener) error {
 			return nil
 		case err != nil:
 			return fmt.Errorf("SRT: %w", err)
+		case request != nil && serving.Err() != nil:
+			request.Reject(rejection(ingest.ErrStopping))
 		case request != nil:
 			h := handshake(listener.log.handshake())
 			conns.Go(func() { serve(ctx, s, listener, request, h) })
@@ -162,15 +165,15 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	}
 	defer conn.Close()
 	answer.from.Store(conn.LocalAddr())
-	peer := listener.log.watch(conn, s)
-	defer listener.log.peers.Delete(conn.SocketId())
 	pieces := make(chan []byte, backlog)
+	peer := listener.log.watch(conn, s, pieces)
+	defer listener.log.peers.Delete(conn.SocketId())
 	var end error
-	go func() { end = peer.pump(pieces); close(pieces) }()
+	go func() { end = peer.pump(); close(pieces) }()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	channel := ingest.ChannelOf(r.StreamKey)
-	go func() { stop(peer.count(ctx, pieces, s.Memory.Hold(channel))) }()
+	go func() { stop(peer.count(ctx, s.Memory.Hold(channel))) }()
 	held := s.Memory.Hold(channel)
 	defer held.Release()
 	head, err := ingest.AwaitFrame(ctx, pieces, held)
@@ -189,6 +192,8 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 type caller struct {
 	conn   gosrt.Conn
 	server *ingest.Server
+	// pieces have left the library, and wait for the segmenter.
+	pieces chan []byte
 	// left says that it has sent its shutdown packet, and finished that it did so by choice.
 	left, finished atomic.Bool
 	// unanswered is when the first ACK was sent to which it has not replied, if any.
@@ -203,14 +208,14 @@ func (p *caller) heardUs() bool {
 
 // count charges for the packets that wait, in the library and in pieces, until ctx ends or memory is refused.
 // The library has no limit, and the sender chooses how long it keeps each packet, so it can only be watched.
-func (p *caller) count(ctx context.Context, pieces chan []byte, held *budget.Hold) error {
+func (p *caller) count(ctx context.Context, held *budget.Hold) error {
 	const every, packetBytes = 50 * time.Millisecond, 2 << 10
 	defer held.Release()
 	var stats gosrt.Statistics
 	for pace.Sleep(ctx, every) {
 		p.conn.Stats(&stats)
 		// It also keeps packets that do not decrypt, and does not say until when.
-		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf+stats.Accumulated.PktRecvUndecrypt) + len(pieces)) * packetBytes); err != nil {
+		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf+stats.Accumulated.PktRecvUndecrypt) + len(p.pieces)) * packetBytes); err != nil {
 			return err
 		}
 	}
@@ -218,7 +223,7 @@ func (p *caller) count(ctx context.Context, pieces chan []byte, held *budget.Hol
 }
 
 // pump keeps the library's short queue empty, since it drops what does not fit.
-func (p *caller) pump(pieces chan<- []byte) error {
+func (p *caller) pump() error {
 	for buf := make([]byte, 2048); ; {
 		n, err := p.conn.Read(buf)
 		switch {
@@ -228,7 +233,7 @@ func (p *caller) pump(pieces chan<- []byte) error {
 			return errLost
 		}
 		select {
-		case pieces <- bytes.Clone(buf[:n]):
+		case p.pieces <- bytes.Clone(buf[:n]):
 		default:
 			return errOverrun
 		}
@@ -244,10 +249,12 @@ type eavesdropper struct {
 	handshake  func() string
 	rejections chan rejected
 	replies    replies
+	// deafUntil, once set, holds up every data packet, so that no more are acknowledged.
+	deafUntil atomic.Pointer[<-chan struct{}]
 }
 
-func (g *eavesdropper) watch(conn gosrt.Conn, s *ingest.Server) *caller {
-	peer := &caller{conn: conn, server: s}
+func (g *eavesdropper) watch(conn gosrt.Conn, s *ingest.Server, pieces chan []byte) *caller {
+	peer := &caller{conn: conn, server: s, pieces: pieces}
 	g.peers.Store(conn.SocketId(), peer)
 	return peer
 }
@@ -255,6 +262,9 @@ func (g *eavesdropper) watch(conn gosrt.Conn, s *ingest.Server) *caller {
 // Print hears of a shutdown on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
 func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() string) {
 	const ack, ackAck, shutdown = "control:send:ACK:cif", "control:recv:ACKACK:dump", "control:recv:shutdown:dump"
+	if deaf := g.deafUntil.Load(); deaf != nil && topic == "data:recv:dump" {
+		<-*deaf
+	}
 	if topic != ack && topic != ackAck && topic != shutdown {
 		g.overhear(topic, message)
 		return
@@ -272,13 +282,25 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 	}
 }
 
+// playOut takes no more video until ctx ends, and returns once every caller's buffer is empty.
+func (g *eavesdropper) playOut(ctx context.Context) {
+	g.deafUntil.Store(new(ctx.Done()))
+	var callers sync.WaitGroup
+	for _, found := range g.peers.Range {
+		if peer, ok := found.(*caller); ok {
+			callers.Go(peer.playOut)
+		}
+	}
+	callers.Wait()
+}
+
 // playOut watches the buffer and not the latency, since packets are due by the sender's clock, which drifts.
 func (p *caller) playOut() {
 	// gosrt closes a connection after 5 s of silence. The margin is for pump to take the last packets.
 	const poll, limit, margin = 20 * time.Millisecond, 4 * time.Second, 300 * time.Millisecond
 	var stats gosrt.Statistics
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(poll) {
-		if p.conn.Stats(&stats); stats.Instantaneous.PktRecvBuf == 0 {
+		if p.conn.Stats(&stats); stats.Instantaneous.PktRecvBuf == 0 && (p.left.Load() || len(p.pieces) == 0) {
 			break
 		}
 	}
