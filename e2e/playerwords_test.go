@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"syscall"
 	"testing"
@@ -102,4 +103,37 @@ func TestPlayerSaysThatARunOfGapsIsLostVideo(t *testing.T) {
 	first := p.await("the page", func(playerState) bool { return true })
 	p.await("more gaps", func(s playerState) bool { return s.Gaps > first.Gaps+4 })
 	require.Empty(t, p.eval(`[...notices].filter((notice) => !notice.includes("losing video")).map((notice) => "<" + notice + ">")`), notices())
+}
+
+func TestPlayerSaysThatABroadcastHasEndedThoughItEndsInAGap(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	encoder := encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
+	p := openPlayer(t, n.Gateways[0].URL()+"/watch/newsroom")
+	p.shows("#state", "Playing")
+	for _, w := range n.Workers {
+		w.Pause()
+	}
+	p.shows("#notice", "^The broadcast is losing video")
+	encoder.Signal(syscall.SIGINT)
+	p.shows("#notice", "^The broadcast has ended")
+}
+
+func TestPlayerShowsTheProofOfWhatItPlaysThoughTheNextBroadcastHasBegun(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2})
+	c := n.createChannel("newsroom")
+	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
+	p := openPlayer(t, c.WatchURL)
+	p.pause()
+	paused := p.await("the page", func(playerState) bool { return true })
+	p.await("more in hand", func(s playerState) bool { return s.Newest > paused.Position+4 })
+	encoder.Signal(syscall.SIGINT)
+	p.shows("#liveness", "^No longer live")
+	encode(t, c.RTMPURL, smallPicture, withSound)
+	p.shows("#notice", "^A new broadcast has begun")
+	p.eval(`(window.subjects = new Set(), new MutationObserver(() => subjects.add(document.getElementById("subject").textContent))
+		.observe(document.getElementById("subject"), {childList: true}))`)
+	p.eval(theVideo + ".play()")
+	p.matches(`[...subjects].join()`, fmt.Sprintf(`segment (%d|%d|%d),`, paused.Position+2, paused.Position+3, paused.Position+4))
 }

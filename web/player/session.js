@@ -23,6 +23,8 @@ const calmMs = 120_000;
 const behindAfter = 3;
 /** hls.js catches up by speed on less than this many seconds. */
 const jumpAfter = 5;
+/** The browser keeps this many seconds of what it has played. */
+const backBuffer = 30;
 const tickMs = 250;
 const explainAfterMs = 1000;
 const stuckAfterMs = 4000;
@@ -66,6 +68,8 @@ export class Session {
   #onScreen;
   /** @type {Fragment | undefined} the last that the browser was given */
   #newest;
+  /** @type {Fragment[]} those that it may still have, in the order in which it was given them */
+  #inHand = [];
   /** @type {number | undefined} a position that is listed, and that only a new session can play */
   #next;
   /** Whether that position is known to be another broadcast's. */
@@ -128,7 +132,7 @@ export class Session {
       liveSyncDuration: liveDelay,
       liveSyncOnStallIncrease: 1,
       maxLiveSyncPlaybackRate: 1.1,
-      backBufferLength: 30,
+      backBufferLength: backBuffer,
     });
     this.#listings = new Listings(source.gateways, this.#stop.signal);
     this.#trims = new Trims(this.#hls, this.#listings, this.#stop.signal, () => this.#lacks());
@@ -148,7 +152,10 @@ export class Session {
     });
     hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.live || this.#awaitVideo(details.endSN + 1));
     hls.on(Events.FRAG_PARSED, (_, { frag }) => this.#parsed(frag));
-    hls.on(Events.FRAG_CHANGED, (_, { frag }) => this.#changed(frag));
+    hls.on(Events.FRAG_CHANGED, (_, { frag }) => {
+      this.#changed(frag);
+      this.#tick();
+    });
     hls.on(Events.ERROR, (_, error) => this.#failed(error));
     const notePause = () => {
       this.#paused = video.paused && !video.ended && !video.error;
@@ -250,6 +257,7 @@ export class Session {
       this.#leaveAt(Number(fragment.sn));
     } else {
       this.#newest = fragment;
+      this.#inHand = [...this.#inHand.filter((f) => f.end > this.#video.currentTime - 2 * backBuffer), fragment];
     }
   }
 
@@ -259,7 +267,6 @@ export class Session {
     if (!verdict) return;
     this.#onScreen = { fragment, verdict };
     view.showPlaying(verdict);
-    this.#tick();
   }
 
   /** @param {ErrorData} error */
@@ -321,7 +328,7 @@ export class Session {
         if (gapsFrom(text, position).length > 0) await this.#tryOtherRenditions(position);
         else this.#silent = false;
         if (!text.includes("#EXT-X-ENDLIST")) awaited = endOf(text);
-        else if (this.#trouble === states.late) this.#trouble = states.ended;
+        else if (this.#trouble?.tone === "waiting") this.#trouble = states.ended;
       } catch (error) {
         // A gateway soon ends a wait for a channel that has stopped. A new session then would wait for two segments.
         if (address !== path) continue;
@@ -367,6 +374,10 @@ export class Session {
     if (this.#stop.signal.aborted) return;
     const [video, now, lag] = [this.#video, performance.now(), this.#lag()];
     const paused = this.#paused;
+    // Once it has stopped loading, hls.js no longer says what is playing.
+    const at = video.currentTime;
+    const playing = !this.#hls.loadingEnabled && this.#inHand.findLast((f) => f.start <= at && at < f.end);
+    if (playing && playing !== this.#onScreen?.fragment) this.#changed(playing);
     const live = this.#hls.latestLevelDetails?.live ?? true;
     const soughtBack = video.currentTime < this.#time - 1;
     if (paused || video.currentTime !== this.#time) [this.#time, this.#movedAt] = [video.currentTime, now];
