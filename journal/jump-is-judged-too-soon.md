@@ -43,6 +43,7 @@ These streams are not those of the earlier entries, and have more short pauses. 
 - Taking every step that undercuts an announced pause for a jump lost sound where a mute had hidden the same step. It is no jump if the sound is there too.
 - Pictures that were put off first kept their distances. One that had been spread over the pause then pushed the rest seconds ahead, and all until then were shown some frames off.
 - Arrival first replaced the older sign of a hidden step, a hole that ends near it. The second set of seeds showed that each finds some that the other misses.
+- Once the video waited for the sound, it left room for an overlap of 32 ms where two files had been joined, which moved every later cut. An overlap that small is nudged, as it was.
 - I first counted a held picture as shown twice, where the video returned within 0.5 s of it. That is no loss.
 
 ## What is left

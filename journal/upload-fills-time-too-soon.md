@@ -20,6 +20,7 @@ But a track that is sent 3 s behind the other has not paused for its last 3 s. T
 The interleaver already knows how far each track has lately come behind the other, and a live stream is filled only up to there. A file's end now keeps to the same bound.
 Sound beyond it goes into the last segment, which [ends with a frame that is not kept](upload-sound-ahead.md). That replaces the rule which told a lead from a pause by 0.5 s and 2 s.
 A segment whose sound has all gone ahead makes no discontinuity, and a mute whose pictures are still to come is no pause of both tracks.
+A file also declares the tracks that it has, as a stream's header does. The first segment had no picture if the sound was 2 s ahead.
 
 | Generated uploads | Streams | Spoilt by `21d8135` | Before the fix | After it |
 |---|---|---|---|---|

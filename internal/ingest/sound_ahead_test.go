@@ -53,7 +53,6 @@ func uploadsPlay(t *testing.T, lead mpegts.Time) {
 				rendition = append(rendition, output...)
 				return nil
 			}), new(segmenter.Upload)
-			cutter.Expect(true, true)
 			for i, f := range frames {
 				require.NoError(t, upload.Add(f.codec, f.Frame))
 				if i+1 == len(frames) || frames[i+1].codec != mpegts.AAC && frames[i+1].Key && frames[i+1].DTS != info.Video.Units[0].DTS {

@@ -15,7 +15,8 @@ import (
 
 // soundLead returns how much of the sound is being listed before the pictures of its time can have come. It is 0 if a segment cannot say so.
 func (s *Segmenter) soundLead() ticks {
-	if !s.flushing || s.video.lastIDR() == nil {
+	// A stream that ends in a pause has no pictures to come.
+	if !s.flushing || !s.clock.fileEnds && s.clock.video.idle > slack || s.video.lastIDR() == nil {
 		return 0
 	}
 	return s.interleaver.behind(&s.interleaver.video)

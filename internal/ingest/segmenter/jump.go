@@ -290,9 +290,10 @@ func (c *clock) keepUp(own, other *pacer) {
 // jump changes a track's offset, so that its first held frame comes at a time.
 func (c *clock) jump(own, other *pacer, to ticks) {
 	by := to - own.at(0)
-	// If the audio has jumped as well, the timeline leaves room for both.
-	if theirs := other.offset - other.strayed() - own.offset; !own.audio && other.strayed() != 0 && theirs > by && theirs-by < min(max(apart(by, 0), own.held[0].idle+other.run+jitter), skew) {
-		by = theirs
+	// If the audio has jumped as well, and by more than it can be nudged, the timeline leaves room for both.
+	room, most := other.offset-other.strayed()-own.offset-by, min(max(apart(by, 0), own.held[0].idle+other.run+jitter), skew)
+	if !own.audio && other.strayed() != 0 && room > other.pace()+audioWobble && room < most {
+		by += room
 	}
 	// The other track will not follow a step that only takes back this one's last hole.
 	if c.jumper, c.jumpedAt = own, to; own.moved > 0 && apart(by, own.moved) <= own.pace() && to-own.movedAt <= skew && !c.bothMoved() {

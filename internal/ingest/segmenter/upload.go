@@ -103,6 +103,7 @@ func (s *Segmenter) AddUploadSoFar(u *Upload, from int) error {
 // AddUpload adds the frames from an index on, and cuts at their end without waiting for more.
 // No frame is left to wait for the next upload, which may never come here.
 func (s *Segmenter) AddUpload(u *Upload, from int) error {
+	s.Expect(u.video != nil, u.audio != nil)
 	s.horizon = cmp.Or(u.video, u.audio)
 	defer func() { s.horizon = nil }()
 	if err := s.AddUploadSoFar(u, from); err != nil {
