@@ -39,7 +39,7 @@ The seeded test found all but the last.
 
 ## Tests
 
-`TestOnlyTheUploaderOnAirIsListedAndLosesNothing`, in `internal/ingest`, plays seeded stories on real gateways' upload servers and a real group, and knows who sent each file. The old design gave wrong answers in 47 of its 60 stories, and this one in none of 900.
+`TestOnlyTheUploaderOnAirIsListedAndLosesNothing`, in `internal/ingest`, plays seeded stories on real gateways' upload servers and a real group, and knows who sent each file. The old design gave wrong answers in 47 of its 60 stories, and this one in none of 1,500.
 In `e2e`: the four tests of `TestAnEndKeepsAnUploaderOff`, and `TestARestartedUploaderThatLosesAFileIsNotTakenForItsPast`. `TestAFirstLogOfVersion5ReplaysToEachOfItsSnapshots` has the old logs.
 
 ## Cost

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -9,6 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 func TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt(t *testing.T) {
@@ -33,4 +38,90 @@ func TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt(t *testing.T) {
 		assert.Equal(u.t, []int{2000, 2000, 2000}, u.shape())
 		assert.WithinDuration(u.t, sent, u.listed()[2].Ingested, 0)
 	})
+}
+
+func TestAnUploadThatTricklesInCostsNoOtherItsDeadline(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.submit = func(s submitted) error {
+			assert.Less(u.t, time.Since(s.Ingested), 5*time.Second, "position %d has no time left", s.Source.Position)
+			return nil
+		}
+		u.ok(0, piece(0, 2000))
+		time.Sleep(10 * time.Second)
+		var requests sync.WaitGroup
+		body, line := io.Pipe()
+		requests.Go(func() { assert.Equal(u.t, http.StatusGone, u.request(http.MethodPut, "/live/"+key+"/1.ts", body).Code) })
+		requests.Go(func() {
+			defer line.Close()
+			slow := piece(1, 2000)
+			for part := range slices.Chunk(slow, len(slow)/60+1) {
+				time.Sleep(200 * time.Millisecond)
+				_, _ = line.Write(part)
+			}
+		})
+		for seq := 2; seq <= 5; seq++ {
+			time.Sleep(10 * time.Millisecond)
+			requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
+		}
+		requests.Wait()
+		assert.Equal(u.t, []int{0, 2, 3, 4, 5}, slices.DeleteFunc(u.order(), func(seq int) bool { return seq == 1 }))
+	})
+}
+
+// A paused group answers nothing until a time. It then hears its gateways in their order, whichever asked first.
+type paused struct {
+	member
+	until time.Time
+}
+
+func (p *paused) wake(ctx context.Context) error {
+	if time.Now().After(p.until) {
+		return nil
+	}
+	select {
+	case <-time.After(time.Until(p.until) + time.Duration(p.clock)*time.Millisecond):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (p *paused) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
+	if err := p.wake(ctx); err != nil {
+		return playlist.Attribution{}, err
+	}
+	return p.member.AttributeUpload(ctx, channel, f, came)
+}
+
+func (p *paused) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	_ = p.wake(ctx)
+	time.Sleep(10 * time.Millisecond)
+	return p.member.Submit(ctx, s)
+}
+
+func TestUploadsThatTakeTurnsAtGatewaysLoseNothingInAPauseOfTheLedger(t *testing.T) {
+	for _, pause := range []time.Duration{2200 * time.Millisecond, 3 * time.Second} {
+		withUploads(t, func(u *uploads) {
+			var gateways []*uploads
+			var pauses []*paused
+			for clock := range uint64(3) {
+				pauses = append(pauses, &paused{member: member{u.group, clock + 1}})
+				gateways = append(gateways, &uploads{t: u.t, server: upload.New(ingest.NewServer(pauses[clock]))})
+				defer func() { assert.NoError(u.t, gateways[clock].server.Drain(context.Background())) }()
+			}
+			var requests sync.WaitGroup
+			for seq := range 7 {
+				if seq == 3 {
+					requests.Wait()
+					for _, p := range pauses {
+						p.until = time.Now().Add(pause + 300*time.Millisecond)
+					}
+				}
+				requests.Go(func() { gateways[seq%3].ok(seq, piece(seq, 2000)) })
+				time.Sleep(2 * time.Second)
+			}
+			requests.Wait()
+			assert.Equal(u.t, []int{0, 1, 2, 3, 4, 5, 6}, u.order())
+		})
+	}
 }

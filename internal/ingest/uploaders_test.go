@@ -27,6 +27,7 @@ var uploaderSeeds = flag.Int("uploader-seeds", 60, "how many stories of uploader
 
 // A run is an encoder from its start to its end. The test knows whose each file is, and so what must become of it.
 type run struct {
+	dice
 	film       uint64
 	host       string
 	dated      bool
@@ -59,6 +60,7 @@ type sending struct {
 }
 
 type story struct {
+	dice
 	t        *testing.T
 	group    *group
 	gateways []*uploads
@@ -66,7 +68,6 @@ type story struct {
 	requests sync.WaitGroup
 
 	mu     sync.Mutex
-	random *rand.Rand
 	films  uint64
 	sent   []*sending
 	events []string
@@ -82,9 +83,12 @@ func (s *story) do(change func()) {
 	change()
 }
 
-func (s *story) oneIn(n int) bool { return s.random.IntN(n) == 0 }
+// The story and each run have their own dice, so that a seed gives one story whichever goroutine runs first.
+type dice struct{ *rand.Rand }
 
-func pick[T any](s *story, among ...T) T { return among[s.random.IntN(len(among))] }
+func (d dice) oneIn(n int) bool { return d.IntN(n) == 0 }
+
+func pick[T any](s *story, among ...T) T { return among[s.IntN(len(among))] }
 
 // start starts an encoder, mostly with the settings of the last, so that its numbers and timestamps meet that one's.
 func (s *story) start(like *run, gateway int) *run {
@@ -104,6 +108,7 @@ func (s *story) start(like *run, gateway int) *run {
 		e.from = 1_800_000_000 + int(time.Since(s.began).Seconds())
 	}
 	e.film, e.gateway, e.calm, e.began = s.films, gateway, 2+int(8*time.Second/e.length), time.Now().Add(e.length)
+	e.dice = dice{rand.New(rand.NewPCG(s.Uint64(), 0))}
 	s.note("start %+v", *e)
 	s.requests.Go(func() {
 		for more := true; more; {
@@ -142,18 +147,18 @@ func (s *story) make(e *run) {
 	i := e.made
 	e.made++
 	faulty := e.calm <= 0
-	if e.calm--; e.paused || faulty && s.oneIn(12) {
+	if e.calm--; e.paused || faulty && e.oneIn(12) {
 		e.calm = 2
 		s.note("film %d loses %s", e.film, e.name("", i))
 		return
 	}
-	if faulty && s.oneIn(8) {
-		e.gateway = s.random.IntN(len(s.gateways))
+	if faulty && e.oneIn(8) {
+		e.gateway = e.IntN(len(s.gateways))
 	}
 	f := &sending{name: fmt.Sprintf("film %d %s", e.film, e.name("", i)), data: e.file(e.film, i), listed: !e.out}
 	s.sent = append(s.sent, f)
-	gateway, retry, again := e.gateway, faulty && s.oneIn(8), s.random.IntN(len(s.gateways))
-	delay := time.Duration(s.random.IntN(20)) * time.Millisecond
+	gateway, retry, again := e.gateway, faulty && e.oneIn(8), e.IntN(len(s.gateways))
+	delay := time.Duration(e.IntN(20)) * time.Millisecond
 	s.requests.Go(func() {
 		time.Sleep(delay)
 		if s.put(f, e, gateway, e.name("high", i), e.streams); retry {
@@ -164,7 +169,7 @@ func (s *story) make(e *run) {
 	if e.variants {
 		low := &sending{name: f.name + " low", data: e.file(e.film+1, i)}
 		s.sent = append(s.sent, low)
-		wait := time.Duration(s.random.IntN(20)) * time.Millisecond
+		wait := time.Duration(e.IntN(20)) * time.Millisecond
 		if !faulty {
 			wait += 25 * time.Millisecond // Whichever comes first is listed.
 		}
@@ -214,7 +219,6 @@ func (s *story) steady(e *run) {
 }
 
 func (s *story) play() {
-	roll := func(n int) (i int) { s.do(func() { i = s.random.IntN(n) }); return i }
 	e := s.start(nil, 0)
 	var out []*run
 	dismiss := func() {
@@ -226,26 +230,26 @@ func (s *story) play() {
 	}
 	for range 5 {
 		time.Sleep(16 * time.Second)
-		s.between(e, 1+roll(12))
+		s.between(e, 1+s.IntN(12))
 		s.steady(e)
-		switch event := roll(5); {
+		switch event := s.IntN(5); {
 		case event == 0: // It crashes, and is started again.
 			dismiss()
 			s.steady(e)
 			s.stop(e)
-			time.Sleep(time.Duration(roll(4000)) * time.Millisecond)
-			e = s.start(e, roll(len(s.gateways)))
+			time.Sleep(time.Duration(s.IntN(4000)) * time.Millisecond)
+			e = s.start(e, s.IntN(len(s.gateways)))
 		case event == 1: // It finishes, and another follows.
 			dismiss()
 			s.steady(e)
 			s.stop(e)
 			time.Sleep(100 * time.Millisecond)
-			w := s.gateways[roll(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name("high", e.made-1)+"\n#EXT-X-ENDLIST\n"))
+			w := s.gateways[s.IntN(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name("high", e.made-1)+"\n#EXT-X-ENDLIST\n"))
 			s.do(func() {
 				s.sent = append(s.sent, &sending{name: fmt.Sprintf("film %d closes", e.film), listed: true, status: w.Code})
 				s.note("film %d closes, %d", e.film, w.Code)
 			})
-			e = s.start(e, roll(len(s.gateways)))
+			e = s.start(e, s.IntN(len(s.gateways)))
 		case event == 2 && !e.streams: // Staff end it. It goes on, and so do those that it had replaced.
 			s.do(func() { e.out, out = true, append(out, e); s.note("staff end film %d", e.film) })
 			s.do(func() {
@@ -254,18 +258,18 @@ func (s *story) play() {
 				}
 			})
 			s.group.order()
-			time.Sleep(time.Duration(roll(15_000)) * time.Millisecond)
-			e = s.start(e, roll(len(s.gateways)))
+			time.Sleep(time.Duration(s.IntN(15_000)) * time.Millisecond)
+			e = s.start(e, s.IntN(len(s.gateways)))
 		case event == 3 && !e.streams && len(out) < 2: // It stalls, is replaced, and then goes on.
 			old := e
 			s.do(func() { old.paused, old.out, out = true, true, append(out, old); s.note("film %d stalls", old.film) })
-			e = s.start(e, roll(len(s.gateways)))
+			e = s.start(e, s.IntN(len(s.gateways)))
 			time.Sleep(old.length)
 			s.between(e, 3)
 			s.do(func() { old.paused = false })
 		case e.length <= 2*time.Second && !e.variants: // It pauses, and nobody takes its place.
 			s.do(func() { e.paused = true; s.note("film %d pauses", e.film) })
-			time.Sleep(time.Duration(2000+roll(4000)) * time.Millisecond)
+			time.Sleep(time.Duration(2000+s.IntN(4000)) * time.Millisecond)
 			s.do(func() { e.paused = false })
 		}
 		if len(out) > 2 {
@@ -321,7 +325,7 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothing(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), random: rand.New(rand.NewPCG(seed, 0))}
+				s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}
 				for clock := range 1 + seed%3 {
 					s.gateways = append(s.gateways, &uploads{t: t, server: upload.New(ingest.NewServer(member{s.group, clock + 1}))})
 				}

@@ -49,7 +49,7 @@ func settled(err error) bool {
 func (in *incoming) question() func() word {
 	file, came := in.file(), cmp.Or(in.uploaded, time.Now()).Add(-in.unread)
 	leads, next := in.history.trail.Leads(file)
-	silence := word{playlist.Attribution{Newest: in.newestBroadcast(), Joins: leads || in.history.find(in.uploadID) != nil}, nil, in.begun}
+	silence := word{Attribution: playlist.Attribution{Newest: in.newestBroadcast(), Joins: leads || in.history.find(in.uploadID) != nil}, begun: in.begun}
 	within := otherCheck
 	if next && time.Since(in.contested) > playlist.OffAir || file.Hash == 0 {
 		within = nextCheck

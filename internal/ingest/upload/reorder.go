@@ -12,6 +12,8 @@ const (
 	overtaking = 300 * time.Millisecond
 	// One that has is given up when no byte of it has come in so many such waits. They are counted, so a pause of this process is only one.
 	stalledAfter = 4
+	// One that is still arriving is given up after tooSlow, if it is the only one. The upload behind it would soon be a gap.
+	tooSlow = 4500 * time.Millisecond
 )
 
 // A reorderBuffer puts uploads in order. ffmpeg opens a connection for each
@@ -73,6 +75,9 @@ func (t *turn) waitForLower() bool {
 	t.until(func(earlier []*turn, _ bool) bool {
 		if lower == nil {
 			lower = earlier
+		}
+		if len(earlier) == 1 && earlier[0].read.IsZero() && time.Since(t.read) >= tooSlow {
+			return true
 		}
 		return !slices.ContainsFunc(earlier, func(other *turn) bool { return slices.Contains(lower, other) || t.seq > t.next && !other.aside })
 	})

@@ -30,6 +30,8 @@ const (
 	maxUploadBytes = 64 << 20
 	// uploadTimeout allows for an encoder that sends a 10 s segment as it makes it.
 	uploadTimeout = 30 * time.Second
+	// maxRetakes is how often an upload is taken again, when broadcasts of its own sender keep overtaking it.
+	maxRetakes = 3
 )
 
 var (
@@ -159,18 +161,27 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 	if err != nil {
 		return err
 	}
-	defer reply.close()
-	switch failure, err := reply.await(r.Context(), u.server.Pipeline); {
+	defer func() { reply.close() }()
+	failure, err := reply.await(r.Context(), u.server.Pipeline)
+	for tries := 0; err == nil && errors.Is(failure, playlist.ErrFenced) && !reply.retry; tries++ {
+		again, refusal := in.afterFence(failure)
+		if errors.Is(refusal, errOvertaken) && tries < maxRetakes {
+			again, refusal = in.takeAgain(request, body.bytes)
+		}
+		if refusal != nil {
+			return refusal
+		}
+		reply.close()
+		reply = again
+		failure, err = reply.await(r.Context(), u.server.Pipeline)
+	}
+	switch {
 	case err != nil && r.Context().Err() != nil:
 		// ffmpeg does not wait for its answer, so this is no refusal. One that closed only its own half must not read 200.
 		http.Error(w, "the upload was taken, but its sender closed the connection before it was listed", http.StatusServiceUnavailable)
 		return nil
 	case err != nil:
 		return err
-	case errors.Is(failure, playlist.ErrFenced) && !reply.retry:
-		if reply, err = in.afterFence(failure); err != nil {
-			return err
-		}
 	case failure != nil && (reply.superseded || reply.retry && !errors.Is(failure, ingest.ErrGap)):
 		return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d failed before (%s), and its turn has passed; go on with the next", in.seq, failure))
 	case failure != nil:

@@ -114,6 +114,24 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	turn.hasCome()
 	in.uploaded, in.unread = time.Now(), u.server.Unread(request.Came)
 	turn.wait()
+	return in.offer(request, turn, body.bytes)
+}
+
+// takeAgain is for an upload that has no place, because its own sender began another broadcast before it got one. ffmpeg would not send it again.
+func (in *incoming) takeAgain(request ingest.Request, bytes int) (reply, error) {
+	held := in.server.Memory.Hold(in.channel())
+	defer held.Release()
+	if err := held.Resize(bytes); err != nil {
+		return reply{}, err
+	}
+	turn := in.turns.join(in.seq)
+	defer turn.leave()
+	turn.hasCome()
+	return in.offer(request, turn, bytes)
+}
+
+// offer asks the playlist group about an upload until it can tell.
+func (in *incoming) offer(request ingest.Request, turn *turn, bytes int) (reply, error) {
 	for until, waited, sorted := time.Now().Add(askFor), false, false; ; {
 		w, known := in.ask()
 		if (known || settled(w.err)) && !sorted {
@@ -128,7 +146,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		if w.err == nil && waited {
 			in.released = time.Now()
 		}
-		r, err := in.obey(w, request, turn, body.bytes)
+		r, err := in.obey(w, request, turn, bytes)
 		if errors.Is(err, errOutdated) {
 			continue
 		} else if !undecided(err) || time.Now().After(until) {

@@ -38,6 +38,12 @@ const (
 	banished
 )
 
+// A passage is a file that a gateway may take. It has until a time to get its place.
+type passage struct {
+	number, gateway uint64
+	until           Time
+}
+
 type uploader struct {
 	Trail
 	role  role
@@ -47,6 +53,8 @@ type uploader struct {
 	gateway      uint64
 	// made is the latest at which its newest file can have been made, or 0 if that is unknown.
 	made Time
+	// ahead is the lowest file that was let through a moment ago.
+	ahead passage
 }
 
 func (u *uploader) Fields(c *canon.Codec) {
@@ -57,6 +65,9 @@ func (u *uploader) Fields(c *canon.Codec) {
 	canon.U64(c, &u.heard)
 	canon.U64(c, &u.gateway)
 	canon.U64(c, &u.made)
+	canon.U64(c, &u.ahead.number)
+	canon.U64(c, &u.ahead.gateway)
+	canon.U64(c, &u.ahead.until)
 	c.Require(u.role <= banished)
 }
 
@@ -205,8 +216,23 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 		refusal = ErrTooLate
 	case u.role == rival && on != nil && ch.phase == onAir:
 		refusal = s.detain(now, u, on)
+	case u == on && v.Hash != 0:
+		refusal = ch.queue(now, u, v)
 	}
 	return u, Result{Refusal: refusal}
+}
+
+// queue keeps an uploader's files in order when they are at several gateways, each of which would fence the others.
+func (ch *channel) queue(now Time, u *uploader, v *visit) Refusal {
+	a := &u.ahead
+	placed := slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number >= a.number && f.placed(ch.pending) })
+	switch {
+	case placed, now >= a.until, v.Number < a.number:
+		*a = passage{v.Number, v.gateway, now.Add(dueSlack)}
+	case v.Number > a.number && v.gateway != a.gateway:
+		return ErrOnItsWay
+	}
+	return 0
 }
 
 // detain keeps a rival out until the uploader on air is overdue. Of two that have waited for that, as an encoder's variants do, the first may start first.
@@ -279,7 +305,8 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 	behind, run := u.last.Number-v.Number, ch.senders.run()
 	switch {
 	case u.role > incumbent:
-		waited := v.came.Add(u.last.length()) <= u.heard // It was in doubt while later ones came.
+		// It may have been in doubt while later ones came, and then it came about when it was made.
+		waited := v.came.Add(u.last.length()) <= u.heard && v.came.Add(max(u.last.First.Sub(v.Last), 0)) <= u.heard.Add(dueSlack)
 		return v.Number > 1 && (waited || behind < overtakes && v.came < u.heard.Add(OffAir))
 	case v.Number == u.first.Number && v.Upload != u.first:
 		return false
