@@ -51,3 +51,8 @@ An uploader that is waiting for the channel when staff end the broadcast is ende
 ## What cannot be told
 
 An encoder that restarts and keeps both its numbers and its clock is the same uploader. One that was replaced, and returns just when and where its successor's next file is due while that one pauses, is taken for it.
+
+## Later
+
+The test's stories first shared one source of randomness, so a seed did not always give the same story. They also sent the second variant later after each lost file.
+That hid a change of variant: both stall together, and the second took the channel if it came first. One that has been refused before now waits 1 s for the other.

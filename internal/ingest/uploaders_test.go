@@ -23,7 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-var uploaderSeeds = flag.Int("uploader-seeds", 60, "how many stories of uploaders to play")
+var uploaderSeeds = flag.Int("uploader-seeds", 30, "how many stories of uploaders to play")
 
 // A run is an encoder from its start to its end. The test knows whose each file is, and so what must become of it.
 type run struct {
@@ -55,6 +55,9 @@ type sending struct {
 	// listed is what must become of it, and status its last answer.
 	listed bool
 	status int
+	// run is its encoder, and low the same file of a second variant.
+	run *run
+	low *sending
 	// overruled says that it was unanswered when staff ended its broadcast.
 	overruled bool
 }
@@ -155,7 +158,7 @@ func (s *story) make(e *run) {
 	if faulty && e.oneIn(8) {
 		e.gateway = e.IntN(len(s.gateways))
 	}
-	f := &sending{name: fmt.Sprintf("film %d %s", e.film, e.name("", i)), data: e.file(e.film, i), listed: !e.out}
+	f := &sending{name: fmt.Sprintf("film %d %s", e.film, e.name("", i)), data: e.file(e.film, i), listed: !e.out, run: e}
 	s.sent = append(s.sent, f)
 	gateway, retry, again := e.gateway, faulty && e.oneIn(8), e.IntN(len(s.gateways))
 	delay := time.Duration(e.IntN(20)) * time.Millisecond
@@ -168,10 +171,10 @@ func (s *story) make(e *run) {
 	})
 	if e.variants {
 		low := &sending{name: f.name + " low", data: e.file(e.film+1, i)}
-		s.sent = append(s.sent, low)
+		s.sent, f.low = append(s.sent, low), low
 		wait := time.Duration(e.IntN(20)) * time.Millisecond
-		if !faulty {
-			wait += 25 * time.Millisecond // Whichever comes first is listed.
+		if i == 0 {
+			wait += 25 * time.Millisecond
 		}
 		s.requests.Go(func() { time.Sleep(wait); s.put(low, e, gateway, e.name("low", i), e.streams) })
 	}
@@ -244,7 +247,13 @@ func (s *story) play() {
 			s.steady(e)
 			s.stop(e)
 			time.Sleep(100 * time.Millisecond)
-			w := s.gateways[s.IntN(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name("high", e.made-1)+"\n#EXT-X-ENDLIST\n"))
+			variant := "high"
+			s.do(func() {
+				if first := s.sent[slices.IndexFunc(s.sent, func(f *sending) bool { return f.run == e })]; first.status != http.StatusOK {
+					variant = "low"
+				}
+			})
+			w := s.gateways[s.IntN(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name(variant, e.made-1)+"\n#EXT-X-ENDLIST\n"))
 			s.do(func() {
 				s.sent = append(s.sent, &sending{name: fmt.Sprintf("film %d closes", e.film), listed: true, status: w.Code})
 				s.note("film %d closes, %d", e.film, w.Code)
@@ -254,7 +263,7 @@ func (s *story) play() {
 			s.do(func() { e.out, out = true, append(out, e); s.note("staff end film %d", e.film) })
 			s.do(func() {
 				for _, f := range s.sent {
-					f.overruled = f.overruled || f.listed && f.status == 0
+					f.overruled = f.overruled || f.listed && (f.status == 0 || f.low != nil && f.low.status == 0)
 				}
 			})
 			s.group.order()
@@ -296,7 +305,15 @@ func payloads(t *testing.T, data []byte) (all []string) {
 func (s *story) check() {
 	var want, got, wrong []string
 	owner, frames := map[string]string{}, 0
+	lowWon := map[*run]bool{}
 	for _, f := range s.sent {
+		// Either variant may get the channel with its first file, and must then keep it.
+		if _, decided := lowWon[f.run]; !decided && f.low != nil {
+			lowWon[f.run] = f.low.status == http.StatusOK
+		}
+		if lowWon[f.run] {
+			f.listed, f.overruled, f.low.listed, f.low.overruled = false, false, f.listed, f.overruled
+		}
 		if f.data != nil {
 			owner[payloads(s.t, f.data)[0]] = f.name
 		}

@@ -215,7 +215,7 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 	case u.role == outsider && v.Number < u.last.Number, u == on && slices.ContainsFunc(s.run(), passed):
 		refusal = ErrTooLate
 	case u.role == rival && on != nil && ch.phase == onAir:
-		refusal = s.detain(now, u, on)
+		refusal = s.detain(now, v, u, on)
 	case u == on && v.Hash != 0:
 		refusal = ch.queue(now, u, v)
 	}
@@ -236,20 +236,20 @@ func (ch *channel) queue(now Time, u *uploader, v *visit) Refusal {
 }
 
 // detain keeps a rival out until the uploader on air is overdue. Of two that have waited for that, as an encoder's variants do, the first may start first.
-func (s *senders) detain(now Time, u, on *uploader) Refusal {
+func (s *senders) detain(now Time, v *visit, u, on *uploader) Refusal {
 	due := on.due()
 	if slices.ContainsFunc(s.uploaders, func(first uploader) bool {
 		return first.role == rival && first.since < u.since && first.since >= on.heard
 	}) {
 		due = due.Add(dueSlack)
 	}
-	switch {
-	case now >= due:
-		return 0
-	case on.heard > u.since:
+	switch beside := on.heard > u.since; {
+	case beside && now < due:
 		return ErrConflict
+	case now < due, beside && now < v.came.Add(dueSlack): // Variants stall together, and then come in any order.
+		return ErrUnsure
 	}
-	return ErrUnsure
+	return 0
 }
 
 // meet adds an uploader, in place of the one that has been silent longest if there are too many.
