@@ -101,7 +101,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_Report:
 		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
-	if err == nil && s.paused() && s.takesName(cmd) {
+	if err == nil && s.paused() && s.changesNames(cmd) {
 		return errNamesHeld
 	}
 	if err == nil && s.paused() && needsLimits(cmd) {
@@ -110,11 +110,13 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	return cmp.Or(err, s.checkSeen(cmd))
 }
 
-// takesName reports whether a command makes a new account or operator. In a life that is yet to be redone, somebody else may have money under that name.
-func (s *state) takesName(cmd *moneyv1.Command) bool {
+// changesNames reports whether a command makes or deletes an account or operator. In a life that is yet to be redone, somebody may have money under that name.
+func (s *state) changesNames(cmd *moneyv1.Command) bool {
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_CreateAccount:
 		return s.accounts[c.CreateAccount.Name] == nil
+	case *moneyv1.Command_UpdateAccount:
+		return c.UpdateAccount.Delete && !s.accounts[c.UpdateAccount.Account].Deleted
 	case *moneyv1.Command_CreateOperator:
 		return s.operators[c.CreateOperator.Name] == nil
 	}

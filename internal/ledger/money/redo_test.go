@@ -198,6 +198,17 @@ func TestARestoredLedgerWhoseClockIsBehindIsNotTakenForUndone(t *testing.T) {
 	require.Equal(t, want, confirmed(t, s.m, true))
 }
 
+func TestAnAccountThatIsEmptyOnlyInTheBackupIsNotDeleted(t *testing.T) {
+	s := newSaga(t)
+	s.must(admin, &pb.CreateAccountRequest{Name: "late", Owner: key("late")})
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "late", Deposit: 700})
+	s.restore(backup)
+	s.do(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "late", Delete: true})
+	require.Empty(t, s.redo(s.files...))
+	require.Equal(t, []any{uint64(700), false}, []any{s.account("late").Deposit, s.account("late").Deleted})
+}
+
 // No verdict is taken while the ledger is paused, and the disputes may have been lost with the disks.
 func TestAPauseDoesNotUseUpTheTimeToConvictARetiredWorker(t *testing.T) {
 	s := newSaga(t)

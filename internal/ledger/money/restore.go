@@ -16,7 +16,7 @@ var (
 		"try again once the network's staff have run `tombola ledger release`")
 	errPaused = Refuse(Early, "no money moves, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
-	errNamesHeld = Refuse(Unmet, "no account or operator can be created, because the ledger was restored from a backup; "+
+	errNamesHeld = Refuse(Unmet, "no account or operator can be created or deleted, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
 	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder, because the ledger was restored from a backup; "+
 		"try again once they have run `tombola ledger release`")
