@@ -1,9 +1,14 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,4 +34,28 @@ func TestALeaderWithASlowDiskDoesNotSlowTheNetwork(t *testing.T) {
 	s := b.push(b.next())
 	require.Less(t, time.Since(s.ingested), time.Second, "15 s after one disk of three became slow, the leader is %s: %s", n.moneyLeader(), s)
 	require.NotEqual(t, "ledger-1", n.moneyLeader())
+}
+
+func TestANodeThatStopsWithAHungChangeLogSaysSo(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("attaching strace to a node needs root")
+	}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
+	node := n.Ledgers[0]
+	background(t, exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-P", filepath.Join(node.DataDir(), "changes.jsonl"),
+		"-e", "trace=fsync", "-e", "inject=fsync:delay_enter=600000000", "-p", strconv.Itoa(node.Process().PID())))
+	eventually(t, "strace to have every thread", func() bool {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.Process().PID()))
+		return !slices.ContainsFunc(threads, func(path string) bool {
+			text, _ := os.ReadFile(path)
+			return strings.Contains(string(text), "TracerPid:\t0\n")
+		})
+	})
+	eventually(t, "a change", func() bool {
+		n.tombola("account", "fund", "demo", "--deposit=1", "--id=never-synced", "--timeout=1s")
+		return strings.Contains(node.LogTail(1000), "never-synced")
+	})
+	require.NoError(t, syscall.Kill(node.Process().PID(), syscall.SIGTERM))
+	awaitLog(t, node, 1, "could not write the change log")
 }

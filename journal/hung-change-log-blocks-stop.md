@@ -12,11 +12,11 @@ Closing the log, and any snapshot under way, waited for the sync without end. On
 
 ## The fix
 
-Once the node is stopping, a write that has been out for 10 s fails the log, and the node exits. Its lines are in the ledger's own log, which writes them again at the next start. Each disk has a loop of its own.
+Once the node is stopping, a write that has been out for 10 s fails the log, and the node exits with that error. The first form dropped the error, and a later test saw it exit 0. Its lines are in the ledger's own log, which writes them again at the next start. Each disk has a loop of its own.
 
 ## Test
 
-`TestAHungDiskDoesNotKeepANodeFromStopping` in `internal/ledger/changelog`, and `TestAFolderThatFillsIsSeenThoughTheChangeLogsDiskHasHung` in `internal/ledger`.
+`TestAHungDiskDoesNotKeepANodeFromStopping` in `internal/ledger/changelog`, `TestANodeThatStopsWithAHungChangeLogSaysSo` in `e2e`, and `TestAFolderThatFillsIsSeenThoughTheChangeLogsDiskHasHung` in `internal/ledger`.
 
 ## Cost
 

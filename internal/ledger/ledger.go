@@ -52,7 +52,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return run(ctx, cfg)
 }
 
-func run(ctx context.Context, cfg Config) error {
+func run(ctx context.Context, cfg Config) (err error) {
 	if err := cfg.check(); err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("ledger.change_log: %w", err)
 	}
-	defer changes.Close()
+	defer func() { err = cmp.Or(err, changes.Close()) }()
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
 	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add, Ending: bars.ending})
