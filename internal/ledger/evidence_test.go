@@ -36,7 +36,14 @@ func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
 	c, referees := n.convictOf(1, make([]byte, 5<<20)) // Over the limit of other requests.
 	n.referee.Deposit(n.ctx, referees)
 	leader := n.leader()
-	keep := func(e *pb.Evidence) connect.Code { return code(n.gateway.Node(leader.Address).KeepEvidence(n.ctx, e)) }
+	keep := func(e *pb.Evidence) connect.Code {
+		round := n.round() // The node may have handed over, and a follower learns of changes later.
+		n.until(func() bool {
+			node, err := n.admin.Node(leader.Address).GetNode(n.ctx, &pb.GetNodeRequest{})
+			return err == nil && node.Round > round+1
+		})
+		return code(n.gateway.Node(leader.Address).KeepEvidence(n.ctx, e))
+	}
 	require.Equal(t, connect.CodeInvalidArgument, keep(&pb.Evidence{Conviction: c.Id, WorkerOutput: []byte("framed")}))
 	require.Equal(t, connect.CodeInvalidArgument, keep(&pb.Evidence{Conviction: c.Id, SourceStatement: referees.SourceStatement, Source: []byte("other")}))
 	require.Zero(t, keep(&pb.Evidence{Conviction: c.Id, WorkerOutput: []byte("wrong")}))
