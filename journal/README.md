@@ -224,6 +224,8 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [boasting-pair-captures-checks](boasting-pair-captures-checks.md) | Two workers that overstated their speed got a channel's jobs and all their checks |
 | [bond-paid-twice](bond-paid-twice.md) | A bond was paid out twice |
 | [books-drawn-without-voids](books-drawn-without-voids.md) | Books were paid out without their voids |
+| [bought-twice-after-a-cut](bought-twice-after-a-cut.md) | A gateway that was cut off from its peers bought segments that others then bought again |
+| [bought-twice-after-a-death](bought-twice-after-a-death.md) | After a gateway's death, a segment was bought by both of the next two |
 | [bought-twice-after-a-hiccup](bought-twice-after-a-hiccup.md) | A publisher that was silent for 2.2 s had its segment bought twice |
 | [bought-twice-after-a-pause](bought-twice-after-a-pause.md) | A gateway that paused for half a second had a segment bought twice |
 | [bought-twice-after-a-reset](bought-twice-after-a-reset.md) | A segment that was sent again to the same gateway was paid for nearly twice |
@@ -236,8 +238,11 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [channels-are-kept-for-ever](channels-are-kept-for-ever.md) | Deleted channels counted for ever, and idle ones lay outside `memory_mb` |
 | [chunk-time-blames-workers](chunk-time-blames-workers.md) | A sender's word on its chunks could have workers blamed |
 | [chunks-lose-pictures](chunks-lose-pictures.md) | Video that joins late and steps back at once lost pictures to chunks |
+| [cleared-then-rejected](cleared-then-rejected.md) | A second referee could bar an output that the first had cleared |
+| [colour-change-convicts-nobody](colour-change-convicts-nobody.md) | A source whose colour changed convicted nobody |
 | [console-false-sentences](console-false-sentences.md) | The console's false sentences |
 | [console-prices-by-a-guess](console-prices-by-a-guess.md) | The console named the wrong account as running dry |
+| [conviction-announced-again](conviction-announced-again.md) | A conviction was announced again after a restore |
 | [copy-of-listed-output-is-paid](copy-of-listed-output-is-paid.md) | A worker was paid for copies of outputs that were already listed |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since `21d8135` cost |
 | [customer-fills-change-log](customer-fills-change-log.md) | A customer with no money filled every node's change log |
@@ -250,6 +255,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [dispute-lost-with-every-node](dispute-lost-with-every-node.md) | An open dispute was lost if every ledger node was replaced |
 | [dispute-starves](dispute-starves.md) | A large dispute never reached a referee |
 | [documents-disagreed](documents-disagreed.md) | The documents disagreed in thirteen places |
+| [doubts-starve-checks](doubts-starve-checks.md) | Doubts took a referee from live checks, and each gap made another doubt |
 | [dropped-encoder-blamed](dropped-encoder-blamed.md) | A gateway hung up on encoders, and the console then blamed them |
 | [dry-account-gets-gap](dry-account-gets-gap.md) | An account's last segment was taken, worked on unpaid, and became a gap |
 | [eased-tests](eased-tests.md) | Tests that had been eased after they failed |
@@ -270,14 +276,18 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [finding-lost-in-restart](finding-lost-in-restart.md) | A referee's finding was lost if the nodes restarted during a ledger outage |
 | [first-refusal-has-no-metric](first-refusal-has-no-metric.md) | A fresh gateway had no metric for refusals |
 | [follower-with-hung-disk](follower-with-hung-disk.md) | A follower whose disk had hung said that it served |
+| [founding-node-calls-others-strangers](founding-node-calls-others-strangers.md) | A new ledger's last node told staff to move folders away |
+| [frozen-gateway-behind-the-cache](frozen-gateway-behind-the-cache.md) | Behind the shipped cache, a frozen gateway stalled viewers for 7 s |
 | [frozen-peer-keeps-room](frozen-peer-keeps-room.md) | A gateway that froze in the middle of a copy kept room at its peer |
 | [full-disk-drops-change-lines](full-disk-drops-change-lines.md) | A full disk dropped lines of the change log |
+| [full-docket-frees-second-cheat](full-docket-frees-second-cheat.md) | One cheat filled the docket, and the next went free |
 | [funds-event-twice](funds-event-twice.md) | `funds.empty` came twice within seconds |
 | [gap-listed-later](gap-listed-later.md) | An upload that became a gap was listed behind it |
 | [gap-without-event](gap-without-event.md) | Gaps made no event, and other events died with a gateway |
 | [gateway-pause-blamed-on-encoders](gateway-pause-blamed-on-encoders.md) | A gateway's pause was put down to its encoders |
 | [gateway-pause-ejects-workers](gateway-pause-ejects-workers.md) | A gateway that was paused for 4 s ejected its workers |
 | [handed-in-result-finds-account-dry](handed-in-result-finds-account-dry.md) | A result that was handed in late went unpaid if its account had run dry |
+| [handed-in-result-not-recorded](handed-in-result-not-recorded.md) | The audit took the pay for a handed-in result for a ticket with no result |
 | [hang-up-test-failed-once](hang-up-test-failed-once.md) | The test of a publisher that hangs up failed once |
 | [hedges-fed-a-backlog](hedges-fed-a-backlog.md) | Hedges fed the backlog of a fleet that barely fitted |
 | [held-picture-repeats-captions](held-picture-repeats-captions.md) | A held picture repeated its captions |
@@ -285,18 +295,22 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [https-buries-uploader](https-buries-uploader.md) | Viewers took uploaders by HTTPS off the air |
 | [https-port-memory](https-port-memory.md) | Unfinished handshakes took a gateway past its memory |
 | [https-upload-sent-to-http](https-upload-sent-to-http.md) | An upload by HTTPS was redirected to plain HTTP |
+| [hung-change-log-blocks-stop](hung-change-log-blocks-stop.md) | A hung change log kept a node from stopping |
+| [hung-follower-fires-no-alert](hung-follower-fires-no-alert.md) | A follower with a hung disk fired no alert |
 | [idle-fleet-refuses-for-good](idle-fleet-refuses-for-good.md) | One grainy source made an idle fleet refuse plain ones for good |
 | [idle-worker-closes-admission](idle-worker-closes-admission.md) | Idle workers that overstated their capacity closed admission |
 | [jobs-after-a-suspension](jobs-after-a-suspension.md) | Jobs started up to 4 s after a suspension |
+| [jump-is-judged-too-soon](jump-is-judged-too-soon.md) | A jump of the clock was judged before its measure had come |
 | [jumps-in-pauses](jumps-in-pauses.md) | A jump of the clock in or near a pause lost frames |
 | [killed-search-frees-cheat](killed-search-frees-cheat.md) | A referee's killed ffmpeg counted as damage, and freed the cheat |
 | [large-command-causes-elections](large-command-causes-elections.md) | A large command caused elections for ever on a slow link |
+| [large-snapshot-never-arrives](large-snapshot-never-arrives.md) | A large snapshot never reached a node with an empty disk |
 | [last-call-splits-a-ladder](last-call-splits-a-ladder.md) | A segment that ended late was listed with one of the four renditions that were paid for |
 | [lasts-counts-spent-escrow](lasts-counts-spent-escrow.md) | "Lasts" counted money that was spent |
 | [late-gaps](late-gaps.md) | Gaps came after their 6 s |
 | [late-result-or-copy](late-result-or-copy.md) | A result after its listing: work, or a copy? |
 | [late-track-loses-frames](late-track-loses-frames.md) | A track's first long lateness loses its frames |
-| [leader-on-a-full-link](leader-on-a-full-link.md) | A leader whose link is full keeps the lead |
+| [leader-on-a-full-link](leader-on-a-full-link.md) | A leader whose link was full kept the lead |
 | [leads-in-checks](leads-in-checks.md) | Four leads in checks, from reading |
 | [leads-in-clients](leads-in-clients.md) | Leads from the tests of clients |
 | [leap-among-b-frames](leap-among-b-frames.md) | A leap at a B-frame lost the rest of its GOP |
@@ -319,22 +333,30 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [old-disk-of-grown-ledger](old-disk-of-grown-ledger.md) | A ledger that was grown from one node split on an old disk |
 | [old-key-fences-new-encoder](old-key-fences-new-encoder.md) | An encoder with a rotated key threw the new one off |
 | [old-name-escapes-limits](old-name-escapes-limits.md) | A deleted name escaped staff's limits |
+| [older-backup-revives-what-release-closed](older-backup-revives-what-release-closed.md) | A second restore redid what the first release had closed |
 | [one-address-takes-handshakes](one-address-takes-handshakes.md) | One address could take every HTTPS handshake |
 | [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
+| [open-group-convicts-nobody](open-group-convicts-nobody.md) | An open group of H.264 with zeros convicted nobody |
 | [orientation-lapses](orientation-lapses.md) | A picture turned back after its third keyframe |
 | [outbox-dropped-by-wrong-clock](outbox-dropped-by-wrong-clock.md) | A gateway that restarted a day later deleted its unfiled disputes |
 | [overturn-pardons-later-verdict](overturn-pardons-later-verdict.md) | A redone overturn also pardoned a later verdict |
+| [owner-escapes-cap-in-pause](owner-escapes-cap-in-pause.md) | An owner escaped staff's limits while the ledger was paused |
 | [owner-has-a-channel-forgotten](owner-has-a-channel-forgotten.md) | An owner could have a suspension and its usage forgotten |
 | [paid-for-and-not-listed](paid-for-and-not-listed.md) | Work that is paid for can become a gap |
 | [paid-segment-refused-for-memory](paid-segment-refused-for-memory.md) | An encoder's segment could be refused for memory after it was mostly paid for |
 | [parameter-set-lost-with-its-frame](parameter-set-lost-with-its-frame.md) | A parameter set was lost with the frame that brought it |
-| [past-senders-keep-the-places](past-senders-keep-the-places.md) | Senders that have gone keep their places in a gateway's registry |
+| [past-senders-keep-the-places](past-senders-keep-the-places.md) | Senders that had gone kept their places in a gateway's registry |
 | [pause-drops-encoders](pause-drops-encoders.md) | A gateway that woke from a pause dropped its encoders as idle |
+| [pause-uses-up-unlock-period](pause-uses-up-unlock-period.md) | A restore's pause used up the time to convict a retired worker |
 | [paused-ledger-admits-broadcasts](paused-ledger-admits-broadcasts.md) | A paused ledger let encoders on air, with only gaps |
+| [paused-peer-holds-up-node](paused-peer-holds-up-node.md) | A peer that was paused in mid-copy kept a node from serving |
 | [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
+| [player-ended-says-losing-video](player-ended-says-losing-video.md) | The player never said that a broadcast had ended, if it ended in a gap |
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
+| [player-keeps-removed-quality](player-keeps-removed-quality.md) | The player froze when its chosen quality left the ladder |
 | [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
 | [player-replays-after-outage](player-replays-after-outage.md) | The player played old video again after an outage of the ledger |
+| [player-shows-old-proof](player-shows-old-proof.md) | The player showed one segment's proof while it played others |
 | [player-silent-on-a-slow-link](player-silent-on-a-slow-link.md) | The player did not say that the connection was too slow |
 | [player-sound-only-misses-a-broadcast](player-sound-only-misses-a-broadcast.md) | On "Sound only", the player missed a broadcast without sound |
 | [player-stops-at-a-4xx](player-stops-at-a-4xx.md) | The player stopped at a proxy's refusal, though other gateways had the video |
@@ -344,6 +366,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [publisher-https-dead-connection](publisher-https-dead-connection.md) | Over HTTPS, a publisher never replaced a silent connection |
 | [publisher-only-taken-by-stream-key](publisher-only-taken-by-stream-key.md) | The stream key alone took a publisher's channel off air |
 | [publisher-slow-path](publisher-slow-path.md) | A publisher let a segment die on a slow path |
+| [publisher-succeeds-on-empty-input](publisher-succeeds-on-empty-input.md) | The publisher succeeded on an empty input |
 | [publisher-through-restore](publisher-through-restore.md) | A publisher stayed off air after a restore |
 | [publishers-word-waives-check](publishers-word-waives-check.md) | A publisher's word could waive a check |
 | [rate-raised-in-mid-job](rate-raised-in-mid-job.md) | A worker raised its rate in mid-job, and was paid twenty times the cap |
@@ -365,9 +388,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [refused-uploader-ends-broadcast](refused-uploader-ends-broadcast.md) | A refused uploader closed the first one's playlist |
 | [refused-with-third-unspent](refused-with-third-unspent.md) | An account with uneven frames was refused with 40% of its deposit unspent |
 | [relative-change-log](relative-change-log.md) | The change log was not where staff would look for it |
+| [release-without-redo](release-without-redo.md) | A release went ahead after a redo that had failed |
+| [remove-loses-conviction-evidence](remove-loses-conviction-evidence.md) | Replacing ledger nodes over a slow link lost the evidence of convictions |
+| [remove-while-disputes-copy](remove-while-disputes-copy.md) | A node could be removed while another was copying its disputes |
 | [removed-segment-lost-with-gateway](removed-segment-lost-with-gateway.md) | A segment that had left the playlist died with one gateway |
 | [replace-all-ledger-nodes](replace-all-ledger-nodes.md) | Moving every ledger node took the network down |
 | [replaced-is-last-word](replaced-is-last-word.md) | A channel went off air with `replaced` as its last event |
+| [replaced-node-takes-change-log](replaced-node-takes-change-log.md) | The guide to replacing a node threw its change log away |
 | [replicas-number-notices-differently](replicas-number-notices-differently.md) | Replicas numbered one moment's notices differently |
 | [reserve-pays-for-segments](reserve-pays-for-segments.md) | The reserve paid for new segments |
 | [restart-skips-segments](restart-skips-segments.md) | A broadcast that started again skipped segments |
@@ -395,12 +422,15 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [short-broadcast-without-events](short-broadcast-without-events.md) | A broadcast could list video and make no event |
 | [sick-referee-makes-gaps](sick-referee-makes-gaps.md) | A referee whose engine failed turned good segments into gaps |
 | [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
+| [silent-referee-loses-checked-rendition](silent-referee-loses-checked-rendition.md) | A rendition that two operators had made was paid for and left out |
 | [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
 | [slow-evidence-blocks-filings](slow-evidence-blocks-filings.md) | Evidence that was slow to upload blocked every later dispute |
+| [slow-upload-makes-gaps](slow-upload-makes-gaps.md) | One slow upload turned the backlog behind it into gaps |
 | [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
 | [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
 | [sound-takes-back-its-hole](sound-takes-back-its-hole.md) | Sound that took back its own hole was lost past the next keyframe |
 | [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |
+| [srt-drain-drops-acknowledged](srt-drain-drops-acknowledged.md) | A draining gateway threw away SRT video that it had acknowledged |
 | [srt-lost-handshake-reply](srt-lost-handshake-reply.md) | One lost packet failed an SRT handshake |
 | [srt-packet-kills-gateway](srt-packet-kills-gateway.md) | Three SRT packets killed a gateway |
 | [srt-timeout-taken-for-finish](srt-timeout-taken-for-finish.md) | An SRT caller that timed out closed its playlist |
@@ -408,6 +438,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [stale-srt](stale-srt.md) | A woken gateway started a broadcast from a dead SRT connection |
 | [stale-uploads](stale-uploads.md) | A woken gateway listed old uploads after new ones |
 | [stale-uploads-reopen](stale-uploads-reopen.md) | A woken gateway listed uploads a second time |
+| [stalled-log-stops-network](stalled-log-stops-network.md) | A leader whose log was not read stopped the network |
 | [statement-after-redo](statement-after-redo.md) | After a redo, an operator's statement calls its prizes luck |
 | [statement-under-the-wrong-day](statement-under-the-wrong-day.md) | A leader's wrong clock filed operators' pay under the wrong day |
 | [status-says-earned-0](status-says-earned-0.md) | Without the ledger, `worker status` said that it had earned 0 |
@@ -416,7 +447,10 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [task-arrives-after-ban](task-arrives-after-ban.md) | A task could reach a worker over 10 s after its ban |
 | [thrifty-channel-keeps-others-on-trial](thrifty-channel-keeps-others-on-trial.md) | One thrifty channel kept all others new for a minute |
 | [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
+| [uncheckable-work-is-bought](uncheckable-work-is-bought.md) | Work that nobody could check was bought, and became gaps |
+| [undone-restore-voids-later-changes](undone-restore-voids-later-changes.md) | After a restore was undone, a redo passed over all that followed |
 | [unfiled-evidence-outside-memory](unfiled-evidence-outside-memory.md) | Evidence that was not yet filed lay outside `memory_mb` |
+| [unfinished-check-frees-cheat](unfinished-check-frees-cheat.md) | An unfinished check was forgotten after 30 s without a referee |
 | [unknown-fields-bloat](unknown-fields-bloat.md) | An owner grew every node with fields that no build knows |
 | [unread-lists-fill-ledger](unread-lists-fill-ledger.md) | An owner that read no answers filled the leader's memory |
 | [unused-channel-hangs-ledger](unused-channel-hangs-ledger.md) | A channel that never broadcast hung every ledger node |
@@ -428,6 +462,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [upload-ends-in-stray](upload-ends-in-stray.md) | A stray timestamp at an upload's end lost seconds of the stream |
 | [upload-fates](upload-fates.md) | What became of an upload |
 | [upload-fenced-takes-back](upload-fenced-takes-back.md) | A replaced uploader took the channel back |
+| [upload-fills-time-too-soon](upload-fills-time-too-soon.md) | An upload's end filled time that its next file needed |
 | [upload-remainder-lost](upload-remainder-lost.md) | Frames of an upload that got 200 were never listed |
 | [upload-replaced-comes-back](upload-replaced-comes-back.md) | A replaced uploader took the channel back |
 | [upload-restart-after-a-move](upload-restart-after-a-move.md) | An uploader that restarted after a move lost its first files |
@@ -441,6 +476,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [upload-stale-takes-channel](upload-stale-takes-channel.md) | A dead encoder's uploads took the channel from the live one |
 | [upload-stalled-blocks-rest](upload-stalled-blocks-rest.md) | One stalled upload turned the next twelve into gaps |
 | [upload-streamed-retry-refused](upload-streamed-retry-refused.md) | The retry of a listed upload was refused where it had failed |
+| [uploads-at-several-gateways](uploads-at-several-gateways.md) | Uploads that took turns at gateways were lost in a short pause of the ledger |
 | [usage-under-the-wrong-hour](usage-under-the-wrong-hour.md) | A leader with a wrong clock filed usage under the wrong hour |
 | [verdict-dropped-in-restore](verdict-dropped-in-restore.md) | A restore dropped a verdict on a worker that had joined since the backup |
 | [verdict-dropped-on-a-new-engine](verdict-dropped-on-a-new-engine.md) | A restore dropped a verdict on an engine that was approved since the backup |
@@ -453,5 +489,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [webhook-https-dead-connection](webhook-https-dead-connection.md) | One silent connection to the auth webhook refused every broadcast |
 | [webhook-one-event-blocks-all](webhook-one-event-blocks-all.md) | One refused event held up a quarter of all channels' events |
 | [webhook-turned-on](webhook-turned-on.md) | A webhook that was turned on missed the channels on air |
+| [whose-upload](whose-upload.md) | Whose an upload is |
 | [win-paid-twice](win-paid-twice.md) | A win was paid out twice |
 | [workers-decline-after-outage](workers-decline-after-outage.md) | After a ledger outage, workers declined good tickets |
