@@ -213,6 +213,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 
 | Entry | Subject |
 |---|---|
+| [account-deleted-in-pause](account-deleted-in-pause.md) | An account that was deleted in a restore's pause got its money back, and stayed deleted |
 | [accused-siblings-listed](accused-siblings-listed.md) | An accused worker's other renditions were listed unchecked |
 | [accused-takes-bond-back](accused-takes-bond-back.md) | An accused cheat could take its bond back while no referee ran |
 | [added-node-gets-no-disputes](added-node-gets-no-disputes.md) | Disputes were not filed with a ledger node that had been added |
