@@ -239,8 +239,23 @@ func (c *Client) reading(t time.Time) playlist.Reading {
 }
 
 func (c *Client) call(ctx context.Context, cmd playlist.Command) (playlist.Result, error) {
+	result, _, err := c.timedCall(ctx, cmd)
+	return result, err
+}
+
+// timedCall also returns when the try that was answered had been sent. It has the group catch up with a sender that an outage has left far ahead.
+// What a restore has forgotten was not lost, so a broadcast from before one must start again.
+func (c *Client) timedCall(ctx context.Context, cmd playlist.Command) (playlist.Result, time.Time, error) {
 	if !cmd.Valid() {
-		return playlist.Result{}, playlist.ErrInvalid
+		return playlist.Result{}, time.Time{}, playlist.ErrInvalid
 	}
-	return c.group(cmd.Channel).call(ctx, &cmd)
+	g := c.group(cmd.Channel)
+	result, sent, err := g.timedCall(ctx, &cmd)
+	if !errors.Is(err, playlist.ErrTooFarAhead) || cmd.Broadcast < c.LeastBroadcast {
+		return result, sent, err
+	}
+	if _, err := g.call(ctx, &playlist.Command{Op: playlist.OpLeap, Channel: cmd.Channel, Broadcast: cmd.Broadcast, Position: cmd.Position}); err != nil {
+		return playlist.Result{}, time.Time{}, err
+	}
+	return g.timedCall(ctx, &cmd)
 }

@@ -130,10 +130,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 		cmd = cl.open()
 	}
 	cl.mu.Unlock()
-	if !cmd.Valid() {
-		return Opened{}, playlist.ErrInvalid
-	}
-	result, asked, err := cl.group.timedCall(ctx, &cmd)
+	result, asked, err := cl.client.timedCall(ctx, cmd)
 	if err == nil && result.Entry == nil {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()

@@ -80,6 +80,8 @@ const (
 	OpForget
 	// OpAttribute asks whose an upload is, and what became of it if it is a retry.
 	OpAttribute
+	// OpLeap says that a broadcast has reached Position, which is too far ahead. It brings that within reach, and all that it passes are gaps.
+	OpLeap
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -259,7 +261,7 @@ func (cmd *Command) fieldsV2(c *canon.Codec) {
 	}
 	canon.U64(c, &cmd.Broadcast)
 	canon.U64(c, &cmd.Position)
-	if cmd.Op == OpEnd || cmd.Op == OpSkip {
+	if cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpLeap {
 		return
 	}
 	cmd.Source.Fields(c)
@@ -303,7 +305,7 @@ func (cmd *Command) Valid() bool {
 	case OpLease, OpNote, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
-	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar || cmd.Op == OpForget || cmd.Op == OpFinish
+	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpLeap || cmd.Op == OpBar || cmd.Op == OpForget || cmd.Op == OpFinish
 }
 
 // A Batch is one entry of a group's log. With no commands it is a tick.

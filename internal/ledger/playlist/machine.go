@@ -151,6 +151,8 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return m.end(ch, cmd)
 	case OpSkip:
 		return ch.skip(m.now, cmd)
+	case OpLeap:
+		return m.leap(ch, cmd, out)
 	case OpUploaded:
 		return ch.noteWhole(cmd)
 	case OpRecall:

@@ -52,6 +52,7 @@ type Notice struct {
 	Broadcast uint64
 	Turn      Turn
 	// Times is how often the broadcast has come back, or the worker's conviction was overturned.
+	// In a gap that waits, it is how many more follow, at the next positions and numbers.
 	Times uint32
 	At    Time
 	// Date is in Unix ms. It is 0 in a notice from a log before version 5.
@@ -78,6 +79,14 @@ func (n *Notice) fieldsV3(c *canon.Codec) {
 	canon.U8(c, &n.Turn)
 	canon.U32(c, &n.Times)
 	canon.U64(c, &n.At)
+}
+
+// events is how many a notice that waits stands for.
+func (n *Notice) events() uint64 {
+	if n.Turn == Gapped {
+		return 1 + uint64(n.Times)
+	}
+	return 1
 }
 
 // A Report is a gateway's word of what the money group did. Its fields are a Notice's.

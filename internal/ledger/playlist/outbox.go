@@ -148,12 +148,13 @@ func (m *Machine) post(n Notice) {
 	o := &m.outbox
 	queue := &o.letters[n.Turn.queue()]
 	if len(*queue) == maxNotices {
-		if *queue = (*queue)[1:]; !m.batch.beforeV5 {
-			o.dropped++
+		if !m.batch.beforeV5 {
+			o.dropped += (*queue)[0].events()
 		}
+		*queue = (*queue)[1:]
 	}
 	n.Number, n.At, n.Date = o.next, m.now, m.batch.date
-	*queue, o.next = append(*queue, letter{Notice: n}), o.next+1
+	*queue, o.next = append(*queue, letter{Notice: n}), o.next+n.events()
 }
 
 // report posts what a gateway has seen, unless one has said so already.
@@ -188,7 +189,11 @@ func (o *outbox) collect(now Time, gateway uint64, round *Round, out *Outcome) (
 	for _, l := range o.choose(now, gateway) {
 		l.carrier, l.free = gateway, now.Add(collectorTerm)
 		l.again = now // The answer may be lost, and the command repeated.
-		r.Notices = append(r.Notices, l.Notice)
+		n := l.Notice
+		if n.Turn == Gapped {
+			n.Times = 0
+		}
+		r.Notices = append(r.Notices, n)
 	}
 	return r
 }
@@ -202,13 +207,24 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 			if q == broadcastQueue || q == convictionQueue {
 				out.Told = append(out.Told, queue[i].told())
 			}
-			o.letters[q] = slices.Delete(queue, i, i+1)
+			o.letters[q] = withoutEvent(queue, i)
 		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
-			o.letters[q], o.dropped = slices.Delete(queue, i, i+1), o.dropped+1
+			o.letters[q], o.dropped = withoutEvent(queue, i), o.dropped+1
 		case queue[i].carrier == gateway:
 			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)
 		}
 	}
+}
+
+// withoutEvent removes a letter, or the first gap of its run.
+func withoutEvent(queue []letter, i int) []letter {
+	n := queue[i].Notice
+	if n.events() == 1 {
+		return slices.Delete(queue, i, i+1)
+	}
+	n.Number, n.Position, n.Times, n.Refusals = n.Number+1, n.Position+1, n.Times-1, 0
+	queue[i] = letter{Notice: n}
+	return queue
 }
 
 // choose returns the first letters of lanes that a gateway may try now. Those that were never refused come first,

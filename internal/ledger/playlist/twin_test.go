@@ -61,7 +61,7 @@ func (l *leader) anyCommand(t *rapid.T) Command {
 	}
 	p := next - min(next, proof.Position(rapid.IntRange(0, 2).Draw(t, "back")))
 	cmd := l.openOf(name, broadcast, p, fmt.Sprint(p), rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), 0)
-	cmd.Op = rapid.OneOf(rapid.SampledFrom([]Op{OpStart, OpDecide, OpAttribute}), rapid.Map(rapid.Uint8Range(1, uint8(OpAttribute)+1), func(n uint8) Op { return Op(n) })).Draw(t, "op")
+	cmd.Op = rapid.OneOf(rapid.SampledFrom([]Op{OpStart, OpDecide, OpAttribute}), rapid.Map(rapid.Uint8Range(1, uint8(OpLeap)+1), func(n uint8) Op { return Op(n) })).Draw(t, "op")
 	cmd.Ladder, cmd.Nonce[0], cmd.Announce = proof.DefaultLadder(), rapid.Byte().Draw(t, "nonce"), Announcement(rapid.IntRange(0, 2).Draw(t, "announce"))
 	cmd.Listing, cmd.Until = listingBy("gateway"), l.machine.Now()+30_000
 	cmd.Upload = Upload{Number: uint64(p), Sum: rapid.Uint32Range(0, 1).Draw(t, "sum")}

@@ -1,0 +1,67 @@
+package playlist
+
+import "github.com/tombola-live/tombola/proof"
+
+// This file lets a broadcast go on after an outage in which it lost more positions than a channel can hold.
+// Whatever a sender claims, that takes the memory of MaxAhead gaps and one notice.
+
+const (
+	// MaxLeap is about a day of segments. It bounds one leap, and the notices of a channel's leaps that wait.
+	MaxLeap = 43_200
+	// keptGaps is how many of the lost positions the playlist shows. The rest of MaxAhead is for the segments in flight.
+	keptGaps = MaxAhead - 16
+)
+
+// leap makes gaps of a broadcast's positions up to keptGaps before the command's. Those that the group
+// has never heard of are not stored: they leave the playlist at once, with all before them.
+func (m *Machine) leap(ch *channel, cmd *Command, out *Outcome) Result {
+	switch {
+	case cmd.Broadcast != ch.broadcast.Number:
+		return Result{Refusal: ErrFenced}
+	case ch.checkPosition(cmd.Position) != ErrTooFarAhead:
+		return Result{} // Another segment has made the leap.
+	case cmd.Position-ch.shown.next() > MaxLeap:
+		return Result{Refusal: ErrTooFarAhead}
+	}
+	to := cmd.Position - keptGaps
+	for i := range ch.pending {
+		if ch.pending[i].entry.Position < to {
+			ch.gap(m.now, i)
+		}
+	}
+	m.settle(ch, out)
+	if from := ch.shown.next(); from < to {
+		m.announceLeap(ch, from, to)
+		ch.shown.leap(to)
+		out.Changed = append(out.Changed, ch.name)
+	}
+	return Result{}
+}
+
+func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {
+	if !ch.announcesGaps {
+		return
+	}
+	lost, room := uint64(to-from), uint64(MaxLeap)
+	for i := range m.outbox.letters[gapQueue] {
+		if l := &m.outbox.letters[gapQueue][i]; l.Subject == ch.name {
+			room -= min(l.events(), room)
+		}
+	}
+	told := min(lost, room)
+	if m.outbox.dropped += lost - told; told > 0 {
+		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: to - proof.Position(told), Times: uint32(told - 1)})
+	}
+}
+
+// leap empties the window, whose next entry is then at that position.
+func (s *window) leap(to proof.Position) {
+	for _, e := range s.listed() {
+		if e.discontinuity {
+			s.discontinuities++
+		}
+	}
+	s.removed, s.first = len(s.infos), to
+	s.forget(s.removed)
+	s.revision++
+}

@@ -1,0 +1,85 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+func leapTo(p proof.Position) Command {
+	return Command{Op: OpLeap, Channel: "news", Broadcast: 1, Position: p}
+}
+
+// listAt lists a position, and gives up all before it.
+func (l *leader) listAt(t *testing.T, p proof.Position) {
+	t.Helper()
+	cmd := l.openOf("news", 1, p, fmt.Sprint(p), 1, 0)
+	cmd.Op, cmd.Listing, cmd.Until, cmd.Discontinuity = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000, p == 0
+	require.Zero(t, l.apply(cmd, Command{Op: OpSkip, Channel: "news", Broadcast: 1, Position: p}).Results[0].Refusal)
+}
+
+func onAirWithNotices(t *testing.T) *leader {
+	l, start := newLeader(), startOf("news", "first")
+	start.Announce = AnnounceAll
+	l.apply(start)
+	l.listAt(t, 0)
+	return l
+}
+
+func TestEverySegmentOfALongOutageIsAGap(t *testing.T) {
+	for _, heard := range []proof.Position{1, 40, MaxAhead} { // The group has heard of the positions up to this one.
+		for _, next := range []proof.Position{MaxAhead + 1, MaxAhead + 10, 1800} {
+			l := onAirWithNotices(t)
+			l.apply(l.openOf("news", 1, heard, "lost", 1, 0))
+			before := l.machine.View("news")
+			out := l.apply(leapTo(next), leapTo(next+1), leapTo(next))
+			require.Equal(t, make([]Result, 3), out.Results)
+			require.Contains(t, out.Changed, "news")
+			l.restart(t)
+			l.listAt(t, next)
+
+			view, ok := l.machine.change("news", before.Next()).Merge(before)
+			require.True(t, ok)
+			require.Equal(t, next+1, view.Next())
+			require.Equal(t, uint64(1), view.Broadcast)
+			require.GreaterOrEqual(t, len(view.Entries), keptGaps+1)
+			require.LessOrEqual(t, len(view.Entries), MaxAhead+11)
+			if heard == 1 {
+				require.Equal(t, min(view.First, 1), proof.Position(view.Discontinuities), "the first entry had one")
+			}
+
+			gaps := l.deliver(gapQueue)
+			require.Len(t, gaps, int(next-1))
+			for i, n := range gaps {
+				require.Equal(t, []any{proof.Position(i + 1), uint32(0)}, []any{n.Position, n.Times})
+			}
+		}
+	}
+}
+
+func TestARepeatedAnswerSkipsNoGapOfALeap(t *testing.T) {
+	l := onAirWithNotices(t)
+	l.deliver(broadcastQueue)
+	l.apply(leapTo(1000))
+	taken := Answer{Number: l.collect(1).Notices[0].Number, Taken: true}
+	l.collect(1, taken)
+	require.EqualValues(t, 2, l.collect(1, taken).Notices[0].Position)
+}
+
+func TestALiarsLeapsAreBounded(t *testing.T) {
+	l := onAirWithNotices(t)
+	require.Equal(t, ErrTooFarAhead, l.apply(leapTo(MaxLeap + 2)).Results[0].Refusal)
+	size := len(l.machine.Snapshot())
+	const leaps = 1000
+	for range leaps {
+		require.Zero(t, l.apply(leapTo(l.machine.View("news").Next() + MaxLeap)).Results[0].Refusal)
+	}
+	require.Less(t, len(l.machine.Snapshot()), size+200)
+	require.EqualValues(t, leaps*(MaxLeap-keptGaps)-MaxLeap, l.collect(1).Dropped)
+
+	l.apply(startOf("news", "second"))
+	require.Equal(t, ErrFenced, l.apply(leapTo(l.machine.View("news").Next() + 1000)).Results[0].Refusal)
+}
