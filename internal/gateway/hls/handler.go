@@ -24,6 +24,8 @@ const (
 	readLimit = 3 * time.Second
 	// After a blocking reload in vain, a read that is done in recheckLimit shows that the channel is late, and not the gateway.
 	recheckLimit = 100 * time.Millisecond
+	// proofBytes is about the size of a proof, which no entry has.
+	proofBytes = 2 << 10
 )
 
 // Playlists reads a channel's current view. With wait, it blocks until that position is in it, or the broadcast has ended.
@@ -125,7 +127,7 @@ func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, chan
 	if text == nil {
 		return errOffAir
 	}
-	return h.send(w, r, channel, livePlaylist, text, nil)
+	return h.sendPlaylist(w, r, channel, livePlaylist, text)
 }
 
 func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string) error {
@@ -160,7 +162,7 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist
 	}
-	return h.send(w, r, channel, kind, p.media[rung](), nil)
+	return h.sendPlaylist(w, r, channel, kind, p.media[rung]())
 }
 
 func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {
@@ -174,10 +176,11 @@ func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, 
 	if err != nil {
 		return err
 	}
-	if listed := find(entry, rendition); listed == nil || listed.Hash != hash {
+	listed := find(entry, rendition)
+	if listed == nil || listed.Hash != hash {
 		return errNoSegment
 	}
-	return h.serveBlob(w, r, segment, channel, entry, hash)
+	return h.serveBlob(w, r, segment, channel, entry, hash, int(listed.Bytes))
 }
 
 func (h *Handler) serveProof(w http.ResponseWriter, r *http.Request, channel, number string) error {
@@ -185,7 +188,7 @@ func (h *Handler) serveProof(w http.ResponseWriter, r *http.Request, channel, nu
 	if err != nil {
 		return err
 	}
-	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof)
+	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof, proofBytes)
 }
 
 // entry finds a position that is listed or was lately. A decision is final, so an old page serves as well as a current one.
@@ -207,13 +210,18 @@ func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.
 	return nil, errNoSegment
 }
 
-func (h *Handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash) error {
+// serveBlob borrows the bytes only in its turn. The store would take a viewer who waits for one who does not read.
+func (h *Handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
+	if err := h.awaitTurn(r, channel, size); err != nil {
+		return err
+	}
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(sendLimit))
 	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, func() { _ = control.SetWriteDeadline(time.Now()) })
 	if err == nil {
 		defer done()
-		return h.send(w, r, channel, kind, data, &hash)
+		send(w, r, kind, data, &hash)
+		return nil
 	}
 	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
 	if p, err := h.read(r.Context(), channel, nil); err == nil && entry.Position < p.view.First {

@@ -204,3 +204,18 @@ func TestAViewerWhoHasLeftIsNotAnswered(t *testing.T) {
 		o.handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/hls/news/720p.m3u8?_HLS_msn=1", nil))
 	})
 }
+
+func TestAViewerHoldsNoBytesWhileItWaitsForItsTurn(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 1)})
+	var asked []int
+	o.handler.(*Handler).Turn = func(_ *http.Request, _ string, bytes int) error {
+		require.Zero(t, o.lent)
+		asked = append(asked, bytes)
+		return nil
+	}
+	require.Equal(t, content(0, "720p"), o.get(segmentPath(0, "720p")).Body.Bytes())
+	require.Equal(t, 200, o.do(http.MethodHead, segmentPath(0, "720p")).Code)
+	require.Equal(t, 200, o.get("0.proof").Code)
+	require.Equal(t, []int{len(content(0, "720p")), 0, proofBytes}, asked)
+}

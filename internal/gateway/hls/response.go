@@ -114,24 +114,36 @@ func refuse(w http.ResponseWriter, err error) {
 	http.Error(w, cause.text, cause.status)
 }
 
-// send answers in its turn. A body with a hash can be asked for in part, or on a condition.
-func (h *Handler) send(w http.ResponseWriter, r *http.Request, channel string, kind *resource, body []byte, hash *proof.Hash) error {
-	header, whole := w.Header(), body
+func (h *Handler) awaitTurn(r *http.Request, channel string, size int) error {
 	if r.Method == http.MethodHead {
-		body = nil
+		size = 0
 	}
-	if h.Turn(r, channel, len(body)) != nil {
+	if h.Turn(r, channel, size) != nil {
 		return errBusy
 	}
+	return nil
+}
+
+func (h *Handler) sendPlaylist(w http.ResponseWriter, r *http.Request, channel string, kind *resource, text []byte) error {
+	err := h.awaitTurn(r, channel, len(text))
+	if err == nil {
+		send(w, r, kind, text, nil)
+	}
+	return err
+}
+
+// send lets a body with a hash be asked for in part, or on a condition.
+func send(w http.ResponseWriter, r *http.Request, kind *resource, body []byte, hash *proof.Hash) {
+	header := w.Header()
 	header["Content-Type"], header["Cache-Control"], header["X-Content-Type-Options"] = kind.contentType, kind.cacheControl, noSniff
 	if kind.served.Inc(); hash != nil {
 		header["Etag"], header["Accept-Ranges"] = []string{`"` + hash.String() + `"`}, []string{"bytes"}
 		if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
-			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(whole))
-			return nil
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
+			return
 		}
 	}
-	header["Content-Length"] = []string{strconv.Itoa(len(whole))}
-	_, _ = w.Write(body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.
-	return nil
+	if header["Content-Length"] = []string{strconv.Itoa(len(body))}; r.Method != http.MethodHead {
+		_, _ = w.Write(body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.
+	}
 }
