@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// searchDepth is how far down a channel's order a request goes, beyond the named holders.
+	// searchDepth is how many gateways are offered a copy, and the fewest that a fetch asks beyond the named holders.
 	searchDepth = 4
 	// These bring in the next peer when one shows life but does not finish. A player gives up on a fetch after about 2 s.
 	copyPatience, fetchPatience = 1500 * time.Millisecond, 600 * time.Millisecond
@@ -102,7 +102,8 @@ func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnatio
 	return ask(ctx, links, request{kindCopy, head, payload}, copyPatience)
 }
 
-// fetch asks the named holders, and then the gateways to which they would have handed their copies.
+// fetch asks the named holders, and then the others in the order in which copies are handed on.
+// That passes over those that were full at the time, so any that answers may have it.
 func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, holders [2]string) (answer, error) {
 	links, named, unlinked := s.ranked(channel), 0, false
 	for _, name := range slices.Backward(holders[:]) {
@@ -117,7 +118,8 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 		return answer{}, errRefused
 	}
 	preferring(links[:named], 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
-	links = preferring(links[:named+len(preferring(links[named:], searchDepth, (*link).answering))], len(links), (*link).answering)
+	depth := max(searchDepth, len(slices.DeleteFunc(slices.Clone(links[named:]), func(l *link) bool { return !l.answering() })))
+	links = preferring(links[:named+len(preferring(links[named:], depth, (*link).answering))], len(links), (*link).answering)
 	a, err := ask(ctx, links, request{kind: kindFetch, head: &fetchRequest{channel, hash}}, fetchPatience)
 	if unlinked && errors.Is(err, errRefused) {
 		err = errNoLink

@@ -77,3 +77,25 @@ func TestTheCopyStaysInTheSiteWhileItCan(t *testing.T) {
 		require.Equal(t, "far", f.hold("g0", "news", 100).holders[1])
 	})
 }
+
+func TestARepairedCopyIsFoundBeyondManyFullGateways(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		for i := range 2 * searchDepth {
+			f.start(fmt.Sprint("full", i), 1<<10)
+		}
+		f.announce()
+		channel := "news"
+		for links := f.nodes["g0"].ranked(channel); links[len(links)-1].name != "g2"; links = f.nodes["g0"].ranked(channel) {
+			channel += "s"
+		}
+		h := f.hold("g0", channel, 100<<10)
+		require.ElementsMatch(t, []string{"g0", "g1"}, f.holdersOf(h))
+		f.kill("g0")
+		f.eventually("the copy is made again", func() bool { return len(f.holdersOf(h)) == 2 })
+		f.kill("g1")
+		data, err := f.get("full0", h, h.blobs[0].Hash)
+		require.NoError(t, err)
+		require.Equal(t, h.blobs[0].Data, data)
+	})
+}
