@@ -43,7 +43,7 @@ Sampling let 4 to 20 wrong renditions be listed, and none on the channel that ch
 | Reading, then real video | Slow senders were taken for a full link. With five RTMP channels at 0.6 of real time on an idle loopback, a sixth lost its top rendition for 20 s, and new broadcasts were refused. The last release was unharmed | Late sources count by account, and only if no copy shows that the link is free |
 | Reading | A new broadcast forgot the doubts on uploads that were still to come, so after two moves they could be listed unchecked | A doubt is kept while its uploads may come |
 | Reading | A withholder that ignored its cancel held each listing for a further second, at no cost | The wait counts from the cancel, and a worker on trial gets none |
-| Reading | A gateway whose only sender of copies has a narrow uplink takes its own link for full | Not fixed. With one sender, nothing tells the two ends apart |
+| Reading | A gateway whose only sender of copies has a narrow uplink takes its own link for full | [Fixed later](peers-full-link.md), by the workers' lines |
 | The checker, in 2 runs of 6 | A position that a dead gateway had opened hid the retried upload behind it for the whole 6 s | A position now records its upload, and goes to the retry |
 | The checker, once, on the last release and a starved machine | An upload was answered "200 listed", and was in no playlist. Its position had gone to a later broadcast, and its gateway took that one's entry for its own | An entry proves nothing once a later broadcast has begun. The upload gets 409 |
 | Reading, not tried | The meter's bound weighs only attempts of three renditions or more. Where all other channels have fewer, one dear ladder sets a worker's capacity | Not fixed |

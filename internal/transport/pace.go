@@ -47,6 +47,15 @@ func (c *Conn) Losses() (lost, all uint32) {
 	return lost, all
 }
 
+// QueueDelay returns how much longer the link's round trips have lately taken than its shortest.
+func (c *Conn) QueueDelay() (longest time.Duration) {
+	for _, w := range c.socket.wires() {
+		n := w.count()
+		longest = max(longest, n.trip-n.shortestTrip)
+	}
+	return longest
+}
+
 // Ready reports whether little waits to be written. If not, wake is called once the writer has caught up or failed.
 // It replaces the wake of any earlier call, and runs on a goroutine of its own.
 func (c *Conn) Ready(wake func()) bool {

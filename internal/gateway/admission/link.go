@@ -37,6 +37,8 @@ const (
 type LinkMeter struct {
 	mu      sync.Mutex
 	out, in way
+	// clear says that other traffic crosses the link with no wait. Only Watch uses it.
+	clear bool
 }
 
 // A way has the copies that go in one direction, oldest first.
@@ -87,9 +89,17 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	r.Delay = max(l.out.delay(now, peersSilent), l.in.delay(now, peersSilent))
+	out, in, slowed := l.out.delay(now, peersSilent), l.in.delay(now, peersSilent), cmp.Or(l.in.slowed, l.out.slowed)
+	// A copy that arrives slowly over a clear link is held up at its sender's end. One that leaves slowly delays a segment, wherever that is.
+	if l.clear && in >= tunings[Link].calm {
+		in, slowed = 0, l.out.slowed
+	}
+	if l.clear && !peersSilent {
+		resent = 0 // Those packets were lost further on, or are another program's.
+	}
+	r.Delay = max(out, in)
 	// A copy that arrives is timed with no round trip, so a distant link does not seem slow. The nearer copies come to their best, the emptier it is.
-	if slowed := cmp.Or(l.in.slowed, l.out.slowed); slowed > 0 {
+	if slowed > 0 {
 		r.Estimate, r.Busy = linkShare*max(l.out.speed, l.in.speed), 1/(1.05+0.95/math.Pow(slowed, 4))
 	}
 	if r.Delay = max(r.Delay-forCPU, 0); demand > max(r.Estimate/2, leastBlamed) {

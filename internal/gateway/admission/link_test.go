@@ -93,3 +93,21 @@ func TestWhatWasLearnedLongAgoKeepsNobodyOut(t *testing.T) {
 		require.InEpsilon(t, linkShare*2e6, idle.Estimate, 0.01)
 	})
 }
+
+func TestAPeersFullUplinkIsNotTakenForOnesOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := LinkMeter{clear: true}
+		for range 5 {
+			end := m.Receiving(1_000_000)
+			time.Sleep(1500 * time.Millisecond)
+			end(true)
+			m.copiesIn(10 * time.Millisecond)
+		}
+		own := m.read(0, false, 0.15, 100e6)
+		require.Zero(t, own.Delay)
+		require.Less(t, own.Busy, plenty)
+
+		m.copiesIn(1500 * time.Millisecond)
+		require.Greater(t, m.read(0, false, 0, 0).Delay, tunings[Link].harmful, "its own segments wait for their copies")
+	})
+}

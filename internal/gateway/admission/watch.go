@@ -47,6 +47,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		// Credit comes and goes by a ladder whenever another gateway is between two segments. A larger change is taken at once.
 		one := was.Demand[Fleet] / float64(max(was.Carried(), 1))
 		credit = min(max(credit+(load.Credit-credit)/8, load.Credit-2*one), load.Credit+one)
+		link.clear = workers.Load().LinkIsClear()
 		readings := [Resources]Reading{
 			Fleet: readFleet(load, credit, &was),
 			CPU:   own,

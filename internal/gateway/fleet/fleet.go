@@ -77,7 +77,12 @@ type Fleet struct {
 type Load struct {
 	scheduler.Fleet
 	lossyLines int
+	// clearLead is how many more of the lines in use are clear than are not.
+	clearLead int
 }
+
+// LinkIsClear reports whether most of the workers' lines show that the gateway's own link, which they all cross, is not full.
+func (l Load) LinkIsClear() bool { return l.clearLead > 0 }
 
 // New returns a fleet with no links. It takes posts at once, and acts on them while Run runs.
 func New(config Config) *Fleet {
@@ -186,8 +191,9 @@ func (f *Fleet) ask(e func()) {
 }
 
 func (f *Fleet) publish() {
-	load := &Load{Fleet: f.scheduler.Fleet()}
+	load, now := &Load{Fleet: f.scheduler.Fleet()}, time.Now()
 	for _, l := range f.links {
+		load.clearLead += l.line.vote(now)
 		if l.line.lossy.Load() {
 			load.lossyLines++
 		}
