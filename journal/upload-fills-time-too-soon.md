@@ -43,6 +43,20 @@ A pause just before a file's last picture, among B-frames. At 30 frames a second
 The first files are the same, sound included, since the keyframe is decoded before the pause begins. Believing the stamp costs the second stream 1.5 s of pictures. Doubting it shows one picture of the first too soon, so it is doubted.
 `TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` stays marked as failing.
 
+## On a network
+
+Files of 2 and of 2.8 s were uploaded in real time for 40 s, and watched in Chromium. Each run had 1,200 pictures.
+
+| The sound | Pictures not at their time, before | After | Pictures that the browser decoded, after |
+|---|---|---|---|
+| 3 s ahead | 788 and 1,075 | 0 | All |
+| 1 s late | Not run | 0 | All |
+| 2 s late | Not run | 0 | 847 and 913 |
+| 3 s late | 0 | 0 | 834 and 147, about as before |
+
+Late sound is still open. Every frame is listed, but a picture's sound is listed that much after it, so a player at its usual delay runs dry and jumps. Holding pictures for their sound would mean that 200 did not list the file.
+And a first file with no sound does not say which format a silence should have, so a discontinuity follows it. `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks` is marked as failing. A longer delay in the player was not tried.
+
 ## Tests
 
 `TestUploadsWhoseSoundIsSecondsAheadOrLateKeepTheirTimes` and `TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture`, in `internal/ingest/segmenter`. `TestUploadsWhoseSoundIsThreeSecondsAheadPlay`, in `internal/ingest`, decodes such uploads.

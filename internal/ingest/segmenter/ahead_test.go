@@ -179,6 +179,15 @@ func TestUploadsWhoseSoundIsSecondsAheadOrLateKeepTheirTimes(t *testing.T) {
 	}
 }
 
+// The first file has no sound, and must be listed before any comes. See journal/upload-fills-time-too-soon.md.
+func TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the tracks changed") {
+		return
+	}
+	require.Zero(t, upload(t, shoot(t, 30, pyramid).inFiles(1, -3000)).discontinuities, "the tracks changed")
+}
+
 func TestUploadsWhoseSoundIsSentAheadAreEachListedWhole(t *testing.T) {
 	t.Parallel()
 	for _, film := range films(t) {
