@@ -22,6 +22,9 @@ Sound beyond it goes into the last segment, which [ends with a frame that is not
 A segment whose sound has all gone ahead makes no discontinuity, and a mute whose pictures are still to come is no pause of both tracks.
 A file also declares the tracks that it has, as a stream's header does. The first segment had no picture if the sound was 2 s ahead.
 
+At first, any sound that had been listed for a later time counted as having gone ahead. Live video that began before the sound so far then had its last picture held in silence.
+`TestChunksAreNeverTakenBackWhateverTheStreamDoes` found that after 1,820 streams, and `TestVideoThatBeginsBeforeTheSoundSoFarHoldsNoPictureForThatSound` keeps it. Only what a file's end has listed early counts now.
+
 | Generated uploads | Streams | Spoilt by `21d8135` | Before the fix | After it |
 |---|---|---|---|---|
 | Sound up to 4 s ahead or late | 200 | 78 | 43 | 0 |

@@ -24,7 +24,7 @@ func (s *Segmenter) soundLead() ticks {
 
 // soundWentAhead reports whether earlier segments have had the sound with which this one begins.
 func (s *Segmenter) soundWentAhead() bool {
-	return s.tracks.audio != 0 && s.audio.listed > s.start+slack
+	return s.tracks.audio != 0 && s.audio.ahead > s.start+slack
 }
 
 // lastIDR returns the data of the latest IDR picture, or nil.

@@ -38,8 +38,8 @@ type audioFrame struct {
 type audioTrack struct {
 	frames []audioFrame
 	begun  bool
-	// next is when the next frame is due, and listed when the last that has been in a segment begins.
-	next, listed ticks
+	// next is when the next frame is due, and ahead when the last begins that was listed before its pictures, on this timeline.
+	next, ahead ticks
 	// alone is how much audio has come since the last video frame, and run how much in the latest message.
 	alone, run ticks
 	// rest is the start of a frame that goes on in the next PES packet.

@@ -106,6 +106,14 @@ func TestVideoThatJoinsLateAndStepsBackAtOnceLosesNoPictureToChunks(t *testing.T
 	assert.Len(t, cutLive(t, inputs, func(i int) bool { return i%5 == 0 }).pictures, 3+73)
 }
 
+func TestVideoThatBeginsBeforeTheSoundSoFarHoldsNoPictureForThatSound(t *testing.T) {
+	const back = 54*3754 - 5*second
+	inputs := encoder{step: 3754, audio: true, gop: 2, frames: 54}.appendTo(nil, 0, false)
+	inputs = encoder{origin: back, step: 1500, bFrames: 6, gop: 301, frames: 8}.appendTo(inputs, 90, true)
+	inputs = encoder{origin: back + 8*1500 + 9*second, step: 750, audioLag: -1262, bFrames: 6, audio: true, gop: 8, frames: 23}.appendTo(inputs, 0, true)
+	assert.Len(t, cut(t, inputs).pictures, 8+23)
+}
+
 func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {
 	for _, bFrames := range []int{0, 3} {
 		var source []byte

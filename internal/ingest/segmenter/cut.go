@@ -124,8 +124,8 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 		s.broken, s.tracks = false, now
 	}
 	s.video.drop(p)
-	if audio > 0 {
-		s.audio.listed = s.audio.frames[audio-1].pts
+	if audio > 0 && s.soundLead() > 0 {
+		s.audio.ahead = s.audio.frames[audio-1].pts
 	}
 	s.audio.frames = slices.Delete(s.audio.frames, 0, audio)
 

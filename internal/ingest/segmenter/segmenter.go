@@ -187,6 +187,6 @@ func (s *Segmenter) end() ticks {
 
 // begin starts a timeline at t.
 func (s *Segmenter) begin(t ticks) {
-	s.broken, s.cutEarly = s.running, false
+	s.broken, s.cutEarly, s.audio.ahead = s.running, false, -forever
 	s.running, s.fresh, s.start, s.target = true, true, t, t+length
 }
