@@ -25,4 +25,7 @@ Making both by default was how it had been. But a book or a withdrawal that fell
 
 ## Cost
 
-None. If the old ledger logs nothing after it is started again, no file shows that it was, and the restored one is followed.
+None.
+
+If the old ledger logs nothing after it is started again, the logs are the same as if it never had been, and `redo` follows the restored one. That breaks no promise.
+Each change that it then makes was confirmed by a released ledger. The old one has confirmed and paid nothing since, so nothing is lost, or paid twice.
