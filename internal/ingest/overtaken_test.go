@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -124,4 +125,27 @@ func TestUploadsThatTakeTurnsAtGatewaysLoseNothingInAPauseOfTheLedger(t *testing
 			assert.Equal(u.t, []int{0, 1, 2, 3, 4, 5, 6}, u.order())
 		})
 	}
+}
+
+// A cutOff gateway's segments wait in vain for the ledger.
+type cutOff struct{ member }
+
+func (cutOff) Submit(context.Context, ingest.Segment) (ingest.Result, error) {
+	time.Sleep(playlist.Deadline)
+	return ingest.Result{}, ingest.ErrUnavailable
+}
+
+func TestAnUploadIsAnsweredAsSoonAsItsGatewaySendsEncodersAway(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.server.Pipeline = cutOff{member{u.group, 1}}
+		const after = 3 * time.Second
+		time.AfterFunc(after, func() {
+			u.server.SendAway(func(string) error { return fmt.Errorf("%w; %w", ingest.ErrUnavailable, ingest.ErrSentAway) })
+		})
+		sent := time.Now()
+		w := u.put(0, piece(0, 2000))
+		assert.Equal(u.t, http.StatusServiceUnavailable, w.Code)
+		assert.Contains(u.t, w.Body.String(), "connect to another gateway")
+		assert.Equal(u.t, after, time.Since(sent))
+	})
 }

@@ -3,6 +3,7 @@ package upload
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,6 +20,8 @@ type answer struct {
 	flights sync.WaitGroup
 	// done is closed once every segment is decided or refused.
 	done chan struct{}
+	// stopped ends with the input of its broadcast.
+	stopped context.Context
 
 	mu       sync.Mutex
 	segments int
@@ -45,8 +48,8 @@ type doubt struct {
 	err       error
 }
 
-func newAnswer(channel string, keepRenditions bool, held *budget.Hold) *answer {
-	a := &answer{channel: channel, done: make(chan struct{}), held: held}
+func newAnswer(stopped context.Context, channel string, keepRenditions bool, held *budget.Hold) *answer {
+	a := &answer{channel: channel, done: make(chan struct{}), stopped: stopped, held: held}
 	if keepRenditions {
 		a.renditions = [][]ingest.Output{}
 	}
@@ -120,9 +123,7 @@ func (a *answer) failed() bool {
 
 // void reports whether the upload has failed, and may be taken again. It may if it has no position, or if a Start will first ask the playlist group.
 func (a *answer) void(starting bool) bool {
-	select {
-	case <-a.done:
-	default:
+	if !a.decided() {
 		return false
 	}
 	a.mu.Lock()
@@ -132,10 +133,8 @@ func (a *answer) void(starting bool) bool {
 
 // await waits until viewers can see the upload's segments. failure is final. err says only that the wait ended first.
 func (a *answer) await(ctx context.Context, p ingest.Pipeline) (failure, err error) {
-	select {
-	case <-a.done:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := a.awaitDecided(ctx); err != nil {
+		return nil, err
 	}
 	a.mu.Lock()
 	unlisted := a.unlisted
@@ -155,6 +154,32 @@ func (a *answer) await(ctx context.Context, p ingest.Pipeline) (failure, err err
 		}
 	}
 	return a.settle(view), nil
+}
+
+// awaitDecided gives up once the gateway sends its encoders away, while another may still list the upload in time.
+func (a *answer) awaitDecided(ctx context.Context) error {
+	for stopped := a.stopped.Done(); !a.decided(); {
+		select {
+		case <-a.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-stopped:
+			if cause := context.Cause(a.stopped); errors.Is(cause, ingest.ErrSentAway) {
+				return cause
+			}
+			stopped = nil
+		}
+	}
+	return nil
+}
+
+func (a *answer) decided() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // settle resolves the doubts by a playlist that has reached all of the upload's positions.

@@ -151,7 +151,7 @@ func (in *incoming) answerBy(err error) (reply, error) {
 	case !ok:
 		return reply{}, err
 	}
-	a := newAnswer(in.channel(), false, in.server.Memory.Hold(in.channel()))
+	a := newAnswer(context.Background(), in.channel(), false, in.server.Memory.Hold(in.channel()))
 	a.partial = listed.Partial
 	close(a.done)
 	return reply{answer: a, close: func() {}}, nil

@@ -61,7 +61,7 @@ func (in *incoming) stream(pictureBegun bool) {
 		if w := in.question()(); w.err != nil || !w.Joins || w.Newest > in.broadcast.Number() {
 			return
 		}
-		a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
+		a := newAnswer(in.broadcast.Context(), in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
 		in.given = &headStart{seq: in.seq, broadcast: in.broadcast, answer: a}
 		in.head = in.given
 		in.broadcast.Follow(a.follow)

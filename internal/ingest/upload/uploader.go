@@ -252,7 +252,7 @@ func (in *incoming) add(request ingest.Request, joins bool) (*answer, error) {
 		}
 	}
 	in.dropHead()
-	a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
+	a := newAnswer(in.broadcast.Context(), in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
 	in.broadcast.Follow(a.follow)
 	in.cut(in.broadcast, 0, a)
 	return a, nil
