@@ -199,3 +199,17 @@ func TestSRTPacketsThatDoNotDecryptCountAsMemory(t *testing.T) {
 		return memory.Used() > 1<<20
 	})
 }
+
+func TestAnSRTCallerThatIsHeldUpAsItFinishesClosesItsPlaylist(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	c, number := callBare(t, w.srt, 5, ""), uint32(1)
+	for data := range slices.Chunk(piece(0, 3000), 7*mpegts.PacketBytes) {
+		c.send(number, 0xc0000000|number, 0, data)
+		number++
+	}
+	time.Sleep(2200 * time.Millisecond) // It neither sends nor answers.
+	c.send(controlBit|shutdownControl, 0, 0, make([]byte, 4))
+	await(t, "the broadcast to be over", func() bool { return w.ended() || len(w.server.Troubles.Of("show")) > 0 })
+	require.True(t, w.ended())
+}

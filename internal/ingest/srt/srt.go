@@ -28,6 +28,8 @@ const (
 	socketBytes = 4 << 20
 	// unheardAfter is longer than any round trip, and shorter than the 5 s after which libsrt gives up.
 	unheardAfter = 2 * time.Second
+	// A caller that has sent no data for deafFor of that time may only have been held up, as may this process. It has until heldUpFor.
+	deafFor, heldUpFor = 500 * time.Millisecond, 4500 * time.Millisecond
 )
 
 var (
@@ -198,12 +200,17 @@ type caller struct {
 	left, finished atomic.Bool
 	// unanswered is when the first ACK was sent to which it has not replied, if any.
 	unanswered atomic.Pointer[time.Time]
+	// deaf is for how long it has been seen to send data since.
+	deaf atomic.Int64
 }
 
 // heardUs reports whether the caller has had no cause to time out. If it has, it sends the same packet as when it has finished.
 func (p *caller) heardUs() bool {
-	since := p.unanswered.Load()
-	return time.Since(p.server.Arrival().At) < unheardAfter && (since == nil || time.Since(*since) < unheardAfter)
+	since, limit := p.unanswered.Load(), heldUpFor
+	if time.Duration(p.deaf.Load()) >= deafFor {
+		limit = unheardAfter
+	}
+	return time.Since(p.server.Arrival().At) < unheardAfter && (since == nil || time.Since(*since) < limit)
 }
 
 // count charges for the packets that wait, in the library and in pieces, until ctx ends or memory is refused.
@@ -213,7 +220,10 @@ func (p *caller) count(ctx context.Context, held *budget.Hold) error {
 	defer held.Release()
 	var stats gosrt.Statistics
 	for pace.Sleep(ctx, every) {
-		p.conn.Stats(&stats)
+		received := stats.Accumulated.PktRecv
+		if p.conn.Stats(&stats); stats.Accumulated.PktRecv > received && p.unanswered.Load() != nil {
+			p.deaf.Add(int64(every))
+		}
 		// It also keeps packets that do not decrypt, and does not say until when.
 		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf+stats.Accumulated.PktRecvUndecrypt) + len(p.pieces)) * packetBytes); err != nil {
 			return err
@@ -276,6 +286,7 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 		peer.unanswered.CompareAndSwap(nil, new(time.Now()))
 	case topic == ackAck:
 		peer.unanswered.Store(nil)
+		peer.deaf.Store(0)
 	case !peer.left.Swap(true):
 		peer.finished.Store(peer.heardUs())
 		peer.playOut()
