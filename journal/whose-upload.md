@@ -52,6 +52,16 @@ An uploader that is waiting for the channel when staff end the broadcast is ende
 
 An encoder that restarts and keeps both its numbers and its clock is the same uploader. One that was replaced, and returns just when and where its successor's next file is due while that one pauses, is taken for it.
 
+## What it broke
+
+A model-run attempt to break it found three new bugs, all with files of uneven length, which the stories lacked. The stories now have them, and also end and replace uploaders that stream.
+
+- A streamed file's length is guessed until its end has come, and the guess was corrected only for the uploader on air. One that was ended in a long file then looked new, and came back. It is now corrected for all, and a guessed end allows any length.
+- A missing file was allowed three times its neighbours' length. An uploader that was replaced in a file of 8 s, among files of 2 s, came back. A missing file may now last 10 s, as keyframes may be that far apart.
+- A file that overtook a very long one began a second trail, which then competed with its own sender. That trail is now dropped. `TestALongUploadThatIsOvertakenMakesNoRivalOfItsSender` shows it.
+
+The wider stories found one more: a second variant's first file, still waiting when the first variant started, was met as new. One story of 700 still fails. There a file waits for another sender's lower number at its gateway, while its own next file is taken at another, and gets 410.
+
 ## Later
 
 The test's stories first shared one source of randomness, so a seed did not always give the same story. They also sent the second variant later after each lost file.

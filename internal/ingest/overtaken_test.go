@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 func TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt(t *testing.T) {
@@ -148,4 +149,28 @@ func TestAnUploadIsAnsweredAsSoonAsItsGatewaySendsEncodersAway(t *testing.T) {
 		assert.Contains(u.t, w.Body.String(), "connect to another gateway")
 		assert.Equal(u.t, after, time.Since(sent))
 	})
+}
+
+func TestALongUploadThatIsOvertakenMakesNoRivalOfItsSender(t *testing.T) {
+	for _, long := range []int{4, 10} {
+		withUploads(t, func(u *uploads) {
+			u.send(0, 0)
+			info, _ := mpegts.Scan(piece(0, 2000*(1+long)))
+			slow := mpegts.Write(mpegts.H264, info.Video.Frames()[60:], nil)
+			body, line := io.Pipe()
+			var requests sync.WaitGroup
+			requests.Go(func() { assert.Equal(u.t, http.StatusOK, u.request(http.MethodPut, "/live/"+key+"/1.ts", body).Code) })
+			time.Sleep(10 * time.Millisecond)
+			requests.Go(func() { u.ok(2, piece(1+long, 2000)) })
+			time.Sleep(700 * time.Millisecond)
+			_, _ = line.Write(slow)
+			line.Close()
+			for seq := 3; seq < 7; seq++ {
+				time.Sleep(2 * time.Second)
+				requests.Go(func() { u.ok(seq, piece(seq-1+long, 2000)) })
+			}
+			requests.Wait()
+			assert.Equal(u.t, slices.Repeat([]int{2000}, 6+long), u.shape())
+		})
+	}
 }

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -33,13 +34,13 @@ type run struct {
 	dated      bool
 	streams    bool
 	variants   bool
+	uneven     bool
 	origin     time.Duration
 	length     time.Duration
 	fps        int
 	from, step int
-	// began is when its first file ended.
-	began time.Time
-	made  int
+	began      time.Time
+	made       int
 
 	gateway int
 	// out says that it must stay off the air, and paused that it drops its files.
@@ -56,9 +57,8 @@ type sending struct {
 	listed bool
 	status int
 	// run is its encoder, and low the same file of a second variant.
-	run *run
-	low *sending
-	// overruled says that it was unanswered when staff ended its broadcast.
+	run       *run
+	low       *sending
 	overruled bool
 }
 
@@ -99,27 +99,27 @@ func (s *story) start(like *run, gateway int) *run {
 	defer s.mu.Unlock()
 	s.films += 2
 	e := &run{
-		host: pick(s, "192.0.2.1", "192.0.2.1", "192.0.2.2"), dated: s.oneIn(4), streams: s.oneIn(5), variants: s.oneIn(5), from: pick(s, 0, 0, 1), step: 1,
+		host: pick(s, "192.0.2.1", "192.0.2.1", "192.0.2.2"), dated: s.oneIn(4), streams: s.oneIn(5), variants: s.oneIn(5), uneven: s.oneIn(4), from: pick(s, 0, 0, 1), step: 1,
 		origin: pick(s, 0, 0, 1000*time.Second), length: pick[time.Duration](s, 1, 2, 2, 2, 4) * time.Second, fps: pick(s, 30, 30, 1),
 	}
 	if like != nil && !s.oneIn(3) {
-		*e = run{host: like.host, dated: like.dated, streams: like.streams, variants: like.variants, from: like.from, step: like.step, origin: like.origin, length: like.length, fps: like.fps}
-	} else if s.oneIn(8) {
+		*e = run{host: like.host, dated: like.dated, streams: like.streams, variants: like.variants, uneven: like.uneven, from: like.from, step: like.step, origin: like.origin, length: like.length, fps: like.fps}
+	} else if s.oneIn(8) && !e.uneven {
 		e.step = int(e.length.Seconds())
 	}
 	if e.step > 1 { // Its numbers are the time of day.
 		e.from = 1_800_000_000 + int(time.Since(s.began).Seconds())
 	}
-	e.film, e.gateway, e.calm, e.began = s.films, gateway, 2+int(8*time.Second/e.length), time.Now().Add(e.length)
+	e.film, e.gateway, e.calm, e.began = s.films, gateway, 2+int(8*time.Second/e.length), time.Now()
 	e.dice = dice{rand.New(rand.NewPCG(s.Uint64(), 0))}
 	s.note("start %+v", *e)
 	s.requests.Go(func() {
 		for more := true; more; {
-			lead := time.Duration(0)
 			if e.streams {
-				lead = e.length
+				time.Sleep(time.Until(e.began.Add(e.at(e.made))))
+			} else {
+				time.Sleep(time.Until(e.began.Add(e.at(e.made + 1))))
 			}
-			time.Sleep(time.Until(e.began.Add(time.Duration(e.made)*e.length - lead)))
 			s.do(func() {
 				if more = !e.stopped; more {
 					s.make(e)
@@ -130,17 +130,25 @@ func (s *story) start(like *run, gateway int) *run {
 	return e
 }
 
+// at returns how long after its start a file begins. If its keyframes are uneven, every fourth is 3 s longer.
+func (e *run) at(i int) time.Duration {
+	if e.uneven {
+		return time.Duration(i)*e.length + time.Duration(i/4)*3*time.Second
+	}
+	return time.Duration(i) * e.length
+}
+
 func (e *run) name(variant string, i int) string {
 	if e.dated {
-		variant += fmt.Sprint(e.began.Unix()+int64(i)*int64(e.length.Seconds()), "-")
+		variant += fmt.Sprint(e.began.Add(e.at(i)).Unix(), "-")
 	}
 	return fmt.Sprint(variant, e.from+i*e.step, ".ts")
 }
 
 func (e *run) file(film uint64, i int) []byte {
-	times := make([]mpegts.Time, int(e.length.Seconds())*e.fps)
+	times := make([]mpegts.Time, int((e.at(i+1)-e.at(i)).Seconds())*e.fps)
 	for k := range times {
-		times[k] = mpegts.Time((e.origin+time.Duration(i)*e.length).Milliseconds()*mpegts.TicksPerMs) + mpegts.Time(k*90_000/e.fps)
+		times[k] = mpegts.Time((e.origin+e.at(i)).Milliseconds()*mpegts.TicksPerMs) + mpegts.Time(k*90_000/e.fps)
 	}
 	return filler.Fill(film<<20+uint64(i), 640, 360, times, 2*len(times)*mpegts.PacketBytes)
 }
@@ -161,12 +169,16 @@ func (s *story) make(e *run) {
 	f := &sending{name: fmt.Sprintf("film %d %s", e.film, e.name("", i)), data: e.file(e.film, i), listed: !e.out, run: e}
 	s.sent = append(s.sent, f)
 	gateway, retry, again := e.gateway, faulty && e.oneIn(8), e.IntN(len(s.gateways))
+	takes := time.Duration(0)
+	if e.streams {
+		takes = e.at(i+1) - e.at(i)
+	}
 	delay := time.Duration(e.IntN(20)) * time.Millisecond
 	s.requests.Go(func() {
 		time.Sleep(delay)
-		if s.put(f, e, gateway, e.name("high", i), e.streams); retry {
+		if s.put(f, e, gateway, e.name("high", i), takes); retry {
 			time.Sleep(100 * time.Millisecond)
-			s.put(f, e, again, e.name("high", i), false)
+			s.put(f, e, again, e.name("high", i), 0)
 		}
 	})
 	if e.variants {
@@ -176,20 +188,20 @@ func (s *story) make(e *run) {
 		if i == 0 {
 			wait += 25 * time.Millisecond
 		}
-		s.requests.Go(func() { time.Sleep(wait); s.put(low, e, gateway, e.name("low", i), e.streams) })
+		s.requests.Go(func() { time.Sleep(wait); s.put(low, e, gateway, e.name("low", i), takes) })
 	}
 }
 
-func (s *story) put(f *sending, e *run, gateway int, name string, streams bool) {
+func (s *story) put(f *sending, e *run, gateway int, name string, takes time.Duration) {
 	sent, body := time.Since(s.began), io.Reader(bytes.NewReader(f.data))
-	if streams {
+	if takes > 0 {
 		rest, feed := io.Pipe()
 		defer rest.Close()
 		body = rest
 		go func() {
 			defer feed.Close()
 			for part := range slices.Chunk(f.data, len(f.data)/10+1) {
-				time.Sleep(e.length / 10)
+				time.Sleep(takes / 10)
 				_, _ = feed.Write(part)
 			}
 		}()
@@ -203,8 +215,11 @@ func (s *story) put(f *sending, e *run, gateway int, name string, streams bool) 
 
 // between waits until an encoder has sent so many more files, and is between two.
 func (s *story) between(e *run, files int) {
-	made := int(time.Since(e.began)/e.length) + files
-	time.Sleep(time.Until(e.began.Add(time.Duration(made)*e.length + 400*time.Millisecond)))
+	made := 0
+	for e.at(made+1) <= time.Since(e.began) {
+		made++
+	}
+	time.Sleep(time.Until(e.began.Add(e.at(made+files) + 400*time.Millisecond)))
 }
 
 // stop lets an encoder finish the file that it is streaming.
@@ -219,6 +234,17 @@ func (s *story) stop(e *run) {
 func (s *story) steady(e *run) {
 	s.do(func() { e.calm = 6 })
 	s.between(e, 3)
+}
+
+// overrule is for the files that are unanswered when their broadcast is ended or replaced. Any part of them may be listed.
+func (s *story) overrule() {
+	s.do(func() {
+		for _, f := range s.sent {
+			if f.listed && (f.status == 0 || f.low != nil && f.low.status == 0) {
+				f.overruled, cmp.Or(f.low, f).overruled = true, true
+			}
+		}
+	})
 }
 
 func (s *story) play() {
@@ -259,24 +285,24 @@ func (s *story) play() {
 				s.note("film %d closes, %d", e.film, w.Code)
 			})
 			e = s.start(e, s.IntN(len(s.gateways)))
-		case event == 2 && !e.streams: // Staff end it. It goes on, and so do those that it had replaced.
+		case event == 2: // Staff end it. It goes on, and so do those that it had replaced.
 			s.do(func() { e.out, out = true, append(out, e); s.note("staff end film %d", e.film) })
-			s.do(func() {
-				for _, f := range s.sent {
-					f.overruled = f.overruled || f.listed && (f.status == 0 || f.low != nil && f.low.status == 0)
-				}
-			})
+			s.overrule()
 			s.group.order()
 			time.Sleep(time.Duration(s.IntN(15_000)) * time.Millisecond)
 			e = s.start(e, s.IntN(len(s.gateways)))
-		case event == 3 && !e.streams && len(out) < 2: // It stalls, is replaced, and then goes on.
+		case event == 3 && len(out) < 2: // It stalls, is replaced, and then goes on.
 			old := e
 			s.do(func() { old.paused, old.out, out = true, true, append(out, old); s.note("film %d stalls", old.film) })
+			if old.streams {
+				s.between(old, 1)
+			}
+			s.overrule()
 			e = s.start(e, s.IntN(len(s.gateways)))
-			time.Sleep(old.length)
+			time.Sleep(3 * (old.length + 3*time.Second))
 			s.between(e, 3)
 			s.do(func() { old.paused = false })
-		case e.length <= 2*time.Second && !e.variants: // It pauses, and nobody takes its place.
+		case e.length <= 2*time.Second && !e.variants && !e.uneven: // It pauses, and nobody takes its place.
 			s.do(func() { e.paused = true; s.note("film %d pauses", e.film) })
 			time.Sleep(time.Duration(2000+s.IntN(4000)) * time.Millisecond)
 			s.do(func() { e.paused = false })
@@ -304,7 +330,7 @@ func payloads(t *testing.T, data []byte) (all []string) {
 
 func (s *story) check() {
 	var want, got, wrong []string
-	owner, frames := map[string]string{}, 0
+	owner, frames := map[string]*sending{}, 0
 	lowWon := map[*run]bool{}
 	for _, f := range s.sent {
 		// Either variant may get the channel with its first file, and must then keep it.
@@ -312,13 +338,13 @@ func (s *story) check() {
 			lowWon[f.run] = f.low.status == http.StatusOK
 		}
 		if lowWon[f.run] {
-			f.listed, f.overruled, f.low.listed, f.low.overruled = false, false, f.listed, f.overruled
+			f.listed, f.low.listed = false, f.listed
 		}
 		if f.data != nil {
-			owner[payloads(s.t, f.data)[0]] = f.name
+			owner[payloads(s.t, f.data)[0]] = f
 		}
 		if f.overruled {
-			f.listed = f.status == http.StatusOK
+			continue
 		}
 		if f.listed && f.data != nil {
 			want, frames = append(want, f.name), frames+len(payloads(s.t, f.data))
@@ -329,7 +355,9 @@ func (s *story) check() {
 	}
 	for _, segment := range s.group.listed() {
 		// A segment begins with its keyframe, though it may show only later pictures.
-		got, frames = append(got, owner[payloads(s.t, segment.Data)[0]]), frames-int(segment.Source.Frames)
+		if f := owner[payloads(s.t, segment.Data)[0]]; !f.overruled {
+			got, frames = append(got, f.name), frames-int(segment.Source.Frames)
+		}
 	}
 	got = slices.Compact(got)
 	if !assert.Empty(s.t, wrong, "wrong answers") || !assert.Equal(s.t, want, got) || !assert.Zero(s.t, frames, "frames that are not listed once") {

@@ -11,8 +11,8 @@ import (
 const (
 	// near is how far one file's timestamps may be from adjoining the last one's, beside the time between two frames.
 	near = 500 * time.Millisecond
-	// Files that are missing between two may have been this many times longer or shorter.
-	unevenness = 3
+	// Files that are missing between two may have been this many times longer or shorter, or as long as keyframes may be apart.
+	unevenness, longestGOP = 3, 10 * time.Second
 )
 
 // A Stamp is a timestamp of MPEG-TS without its lowest bit, so that it wraps when that does.
@@ -105,9 +105,13 @@ func (t *Trail) ties(f *File) (kept ties) {
 	}
 	missing := time.Duration(min(later.Number-earlier.Number-1, rememberedUploads))
 	gap, slack := later.First.Sub(earlier.Last), near+2*max(earlier.step(), later.step())
-	least, most := missing*min(earlier.length(), later.length())/unevenness, missing*max(earlier.length(), later.length())*unevenness
+	least, most := missing*min(earlier.length()/unevenness, near), missing*max(max(earlier.length(), later.length())*unevenness, longestGOP)
 	if t.loose&byNextNumber != 0 {
 		least = 0 // Its numbers may be the time of day.
+	}
+	if earlier.Hash == 0 && earlier == &t.last { // Its end is only a guess.
+		gap = later.First.Sub(earlier.First)
+		gap -= min(max(gap-least, 0), max(earlier.length()*unevenness, longestGOP))
 	}
 	again, adjoins := f.is(&t.last), f.Number > t.last.Number && gap >= -near && (gap <= near+earlier.step() || missing == 0 && gap <= slack)
 	for way, holds := range []bool{

@@ -169,13 +169,19 @@ func (ch *channel) inquire(now Time, cmd *Command) (r Result) {
 func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Result) {
 	s := &ch.senders
 	for i := range s.uploaders {
-		if u := &s.uploaders[i]; u.role == banished && v.came >= u.heard.Add(u.last.length()+OffAir) {
+		u := &s.uploaders[i]
+		if u.last.Hash == 0 && v.is(&u.last) {
+			u.hear(v) // Only its beginning was known.
+		}
+		if u.role == banished && v.came >= u.heard.Add(u.last.length()+OffAir) {
 			u.role = outsider
 		}
 	}
 	on := s.incumbent()
-	if on != nil && on.last.Hash == 0 && v.is(&on.last) {
-		on.hear(v)
+	if on != nil && v.Number > on.last.Number && ch.fits(on, v) {
+		// A file that had overtaken a very long one was taken for a new uploader's.
+		s.uploaders = slices.DeleteFunc(s.uploaders, func(u uploader) bool { return u.role < incumbent && u.first == v.Upload })
+		on = s.incumbent()
 	}
 	again, replay := ch.repeated(cmd)
 	if replay && v.Number > 1 && again.listed == 0 && ch.sending(now) {
@@ -306,8 +312,8 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 	switch {
 	case u.role > incumbent:
 		// It may have been in doubt while later ones came, and then it came about when it was made.
-		waited := v.came.Add(u.last.length()) <= u.heard && v.came.Add(max(u.last.First.Sub(v.Last), 0)) <= u.heard.Add(dueSlack)
-		return v.Number > 1 && (waited || behind < overtakes && v.came < u.heard.Add(OffAir))
+		waited := v.came.Add(u.last.length()/2) <= u.heard && v.came.Add(max(u.last.First.Sub(v.Last), 0)) <= u.heard.Add(dueSlack)
+		return waited || v.Number > 1 && behind < overtakes && v.came < u.heard.Add(OffAir)
 	case v.Number == u.first.Number && v.Upload != u.first:
 		return false
 	case v.Number < u.first.Number && (v.Number <= 1 && behind >= overtakes && u.role == incumbent || v.came >= u.heard.Add(uploaderIdle)):
