@@ -22,13 +22,13 @@ import (
 )
 
 func TestAWinSurvivesAnEmptyDisk(t *testing.T) {
-	t.Parallel()
-	winSurvives(t, func(b *host, _ string) { require.NoError(t, os.RemoveAll(b.dir)) })
+	simnet.Test(t, func(t *testing.T) {
+		winSurvives(t, func(b *host, _ string) { require.NoError(t, os.RemoveAll(b.dir)) })
+	})
 }
 
 func TestAWinSurvivesAnOldDisk(t *testing.T) {
-	t.Parallel()
-	winSurvives(t, func(b *host, old string) { b.dir = old })
+	simnet.Test(t, func(t *testing.T) { winSurvives(t, func(b *host, old string) { b.dir = old }) })
 }
 
 // winSurvives has A and B commit a win while C lags. A stops, B returns with a bad disk, and A returns later.
