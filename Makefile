@@ -14,6 +14,8 @@ PATIENT := $(addprefix ./internal/,ledger/money raft/storage gateway/admission l
 SIMULATED := ./internal/ingest/segmenter ./internal/raft/sim ./internal/gateway/scheduler
 # These run many goroutines on a simulated clock. On several threads, two of its timers can fire at once and crash Go's race detector. It finds races on one too.
 ONE_THREAD := $(addprefix ./internal/,ledger/playlink raft gateway/segmentstore gateway/webhook lab/audience)
+# This test of ./internal/ingest can crash it in the same way, and would take too long on one thread. So it runs without.
+STORIES := TestOnlyTheUploaderOnAirIsListedAndLosesNothing
 # The longest of the rest start first.
 LONGEST := ./internal/worker/engine ./internal/worker ./internal/ledger ./internal/ingest
 OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
@@ -63,7 +65,7 @@ race-build:
 	go build -race ./...
 
 unit-timed: race-build
-	go test -race -timeout 30m -p $$(($(CORES) / 4 + 1)) $(LONGEST) $(OTHERS)
+	go test -race -timeout 30m -p $$(($(CORES) / 4 + 1)) -skip $(STORIES) $(LONGEST) $(OTHERS)
 
 unit-patient: race-build
 	$(IDLE) go test -race -timeout 60m $(PATIENT)
@@ -73,6 +75,7 @@ unit-one-thread: race-build
 
 unit-simulated:
 	$(IDLE) go test -timeout 60m $(SIMULATED)
+	$(IDLE) go test -timeout 60m -run $(STORIES) ./internal/ingest
 
 # These run real processes against real deadlines, so nothing else runs beside them.
 # A large machine runs the lab's long scenarios, which need few cores, beside the short ones.
