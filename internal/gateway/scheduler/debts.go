@@ -69,7 +69,7 @@ func (s *Scheduler) payDebts(stopping bool) {
 
 func (s *Scheduler) payDebt(d debt, stopping bool) bool {
 	w := d.worker
-	if w.onTime < d.needs || w.Banned {
+	if w.onTime < d.needs {
 		return false
 	} else if pending, stands := s.payer.Voided(&d.First); stands || pending && !stopping {
 		return stands
