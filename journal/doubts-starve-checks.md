@@ -16,6 +16,8 @@ A doubt was to take only half of a referee, but could take all of one that had n
 A doubt also leaves the room that a segment has wanted of that referee in the last 6 s.
 Putting live checks first in the queue would not have done: a doubt would still get in between two segments, and cost several.
 
+Two runs then had 7 and 10 gaps of 20, on four busy cores. Six or seven of each came while the dispute had the referee. A run on cores that were busier still had 19, with one dispute and eight checks that came too late.
+
 ## What the fleet forces
 
 With the first test's referee of 1.4 nominal cores, the channel's checks need more than there is, beside three small channels that have no other checker either. It stays gaps until another operator's worker comes.

@@ -46,11 +46,14 @@ The lab's `crowd` ran in four pairs, on four cores that other programs also used
 
 In the first of the new runs the gateways got 0.80 of their core, against 0.88 to 0.93 in all others, and the finding was a fetch that timed out after 2 s. I did not trace it further.
 
+A model-run attempt to break this found that a connection that the full port closed passed for a hang-up. Of 1,000 patient viewers behind one address, where 660 fit, over 4,000 fetches got 503. The port now gives its own cause.
+
 ## Tests
 
-`TestALargeListedSegmentIsServedThoughItsViewersWaitForCPU`, `TestOnlyAViewerWhoWouldHangUpAndNeedAHandshakeIsRefused`, `TestAViewerWhoWaitsIsServedAmongEndlessRefusals` and `TestACrowdsNewcomersWaitBehindEverybodyElseAndAreThenServed`, in `internal/gateway/readers`.
+`TestALargeListedSegmentIsServedThoughItsViewersWaitForCPU`, `TestOnlyAViewerWhoWouldHangUpAndNeedAHandshakeIsRefused`, `TestAViewerWhoWaitsIsServedAmongEndlessRefusals`, `TestAViewerThatAFullPortClosesIsNotTakenForImpatient` and `TestACrowdsNewcomersWaitBehindEverybodyElseAndAreThenServed`, in `internal/gateway/readers`.
 
 ## Cost
 
 A viewer of a crowded channel learns by its own timeout, and not after 0.4 s, that it should try another gateway. Those who wait keep their connections: 7,000 at a gateway in `crowd`, where there were 2,000, all within its limit on them.
+So a port is full sooner. In one pair of runs with 2,000 viewers at a port for 1,320, it closed 120 blocking reloads of another channel, where it had closed 60.
 By HTTPS each impatient viewer needs one more handshake before it is known. A patient one that shares its address is refused with it. The addresses take up to 3 MB.

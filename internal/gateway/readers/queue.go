@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 const (
@@ -141,7 +142,7 @@ func (q *Queue) wait(ctx context.Context, channel string, c connection, cost tim
 		q.mu.Unlock()
 		err = ctx.Err()
 	}
-	if err != nil && time.Since(t.since) > closedAfter {
+	if err != nil && time.Since(t.since) > closedAfter && !errors.Is(context.Cause(ctx), connlimit.ErrEvicted) {
 		if shed.Inc(); c.redials != "" {
 			q.impatient.note(c.redials)
 		}

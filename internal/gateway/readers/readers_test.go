@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 // spentQueue has no credit, and gets rounds only from the test.
@@ -122,6 +123,16 @@ func TestOnlyAViewerWhoWouldHangUpAndNeedAHandshakeIsRefused(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAViewerThatAFullPortClosesIsNotTakenForImpatient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := spentQueue()
+		ctx, cancel := context.WithTimeoutCause(t.Context(), 2*time.Second, connlimit.ErrEvicted)
+		defer cancel()
+		require.Error(t, <-viewer{1, true, 1, 1 << 20}.ask(ctx, q))
+		require.False(t, q.impatient.has("127.0.0.1"))
+	})
 }
 
 func TestAViewerWhoWaitsIsServedAmongEndlessRefusals(t *testing.T) {

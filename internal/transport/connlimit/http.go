@@ -2,10 +2,14 @@ package connlimit
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
 )
+
+// ErrEvicted is the cause with which a connection's requests end when it loses its slot.
+var ErrEvicted = fmt.Errorf("%w: the port is full", context.Canceled)
 
 type (
 	connKey   struct{}
@@ -23,7 +27,7 @@ func BoundRequests(server *http.Server) {
 			ctx = connContext(ctx, conn)
 		}
 		c := conn.(*limitedConn)
-		ctx, cancel := context.WithCancel(context.WithValue(ctx, connKey{}, c))
+		ctx, cancel := context.WithCancelCause(context.WithValue(ctx, connKey{}, c))
 		c.cancel.Store(&cancel)
 		return ctx
 	}

@@ -2,6 +2,7 @@ package connlimit_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -91,6 +92,22 @@ func TestAPipelinedRequestEndsWithItsSlot(t *testing.T) {
 	case <-time.After(time.Minute):
 		require.Fail(t, "the request outlived its connection")
 	}
+}
+
+func TestARequestCanTellTheLossOfItsSlotFromAHangUp(t *testing.T) {
+	began, causes := make(chan struct{}), make(chan error)
+	dial := serve(t, 1, func(_ http.ResponseWriter, r *http.Request) {
+		began <- struct{}{}
+		<-r.Context().Done()
+		causes <- context.Cause(r.Context())
+	})
+	dial(post(0, 0))
+	<-began
+	second := dial(post(0, 0))
+	require.ErrorIs(t, <-causes, connlimit.ErrEvicted)
+	<-began
+	require.NoError(t, second.Close())
+	require.NotErrorIs(t, <-causes, connlimit.ErrEvicted)
 }
 
 func TestAnAddressIsVouchedForOnceARequestOfItsIsTrusted(t *testing.T) {

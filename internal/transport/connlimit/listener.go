@@ -35,7 +35,7 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	conn := accepted.(*net.TCPConn)
 	c := &limitedConn{halfCloser: conn, socket: conn, origin: Origin(conn.RemoteAddr())}
-	c.slot = l.limiter.Acquire(c.origin, func() { _ = conn.Close(); c.endRequests() })
+	c.slot = l.limiter.Acquire(c.origin, func() { c.endRequests(ErrEvicted); _ = conn.Close() })
 	if l.config != nil {
 		c.sealed = &sealedConn{Conn: conn, slot: c.slot}
 		c.halfCloser = tls.Server(c.sealed, l.config)
@@ -77,7 +77,7 @@ type limitedConn struct {
 	slot   *Slot
 	// These are used only under BoundRequests.
 	headCounter
-	cancel atomic.Pointer[context.CancelFunc]
+	cancel atomic.Pointer[context.CancelCauseFunc]
 }
 
 // SyscallConn lets a caller look at bytes before they are read.
@@ -91,9 +91,9 @@ func (c *limitedConn) tlsState() *tls.ConnectionState {
 	return nil
 }
 
-func (c *limitedConn) endRequests() {
+func (c *limitedConn) endRequests(cause error) {
 	if cancel := c.cancel.Load(); cancel != nil {
-		(*cancel)()
+		(*cancel)(cause)
 	}
 }
 
@@ -115,6 +115,6 @@ func (c *limitedConn) Read(p []byte) (int, error) {
 // Close keeps the slot while TLS says goodbye, which may take seconds.
 func (c *limitedConn) Close() error {
 	defer c.slot.Release()
-	c.endRequests()
+	c.endRequests(nil)
 	return c.halfCloser.Close()
 }
