@@ -28,12 +28,12 @@ These streams are not those of the earlier entries, and have more short pauses. 
 |---|---|---|---|---|---|---|
 | Pauses, mutes and clumps, and no jump | 600 | 106 | 0 | 0 | 0 | 0 |
 | One jump, and clumps | 400 | 256 | 0 | 0 | 0 | 0 |
-| Pauses, mutes and clumps, and one or two jumps | 2,000 | 1,543 | 56 | 26 | 3 | 20 |
+| Pauses, mutes and clumps, and one or two jumps | 2,000 | 1,543 | 56 | 26 | 2 | 19 |
 | A jump within 0.7 s of the end of a pause or a mute | 800 | 563 | 19 | 14 | 4 | 6 |
 | A jump in a long pause | 400 | 297 | 13 | 1 | 0 | 1 |
 | A jump while both tracks pause | 400 | 312 | 29 | 13 | 2 | 8 |
 | One or two jumps in the first second | 400 | 301 | 39 | 8 | 1 | 7 |
-| Three jumps within a second | 400 | 336 | 19 | 18 | 4 | 17 |
+| Three jumps within a second | 400 | 336 | 19 | 19 | 4 | 18 |
 
 "Worse in some way" means more pictures lost, more sound lost, or more pictures out of sync, even if the others are fewer.
 
@@ -44,6 +44,8 @@ These streams are not those of the earlier entries, and have more short pauses. 
 - Pictures that were put off first kept their distances. One that had been spread over the pause then pushed the rest seconds ahead, and all until then were shown some frames off.
 - Arrival first replaced the older sign of a hidden step, a hole that ends near it. The second set of seeds showed that each finds some that the other misses.
 - Once the video waited for the sound, it left room for an overlap of 32 ms where two files had been joined, which moved every later cut. An overlap that small is nudged, as it was.
+- Video that took back its own hole waited for the sound to reach the time that it had wrongly claimed, and was out of sync past a keyframe. The property test found that after 1,211 streams.
+  Video that has lately moved alone does not wait. Since then 12,000 of that test's streams have passed. Of 20,000 more with half of their faults in the first 3 s, one failed, as it did before these fixes: a stray and two jumps within 0.7 s.
 - I first counted a held picture as shown twice, where the video returned within 0.5 s of it. That is no loss.
 
 ## What is left
@@ -59,8 +61,8 @@ Most of the rest are of four kinds, and each has a test that is marked as failin
 
 ## Tests
 
-In `internal/ingest/segmenter`: `TestAJumpAsAShortPauseEndsLosesNoSound`, `TestAJumpBeforeTheFirstSoundHasComeLosesNoSound`, `TestAStepBackAsLongAsItsPauseLosesNoSound`, `TestAStepBackWhileBothTracksPauseLosesNoSound`
-and `TestAShortLeapInAPauseAmongBFramesLosesNoPicture`.
+In `internal/ingest/segmenter`: `TestAJumpAsAShortPauseEndsLosesNoSound`, `TestAJumpBeforeTheFirstSoundHasComeLosesNoSound`, `TestAStepBackAsLongAsItsPauseLosesNoSound`, `TestAStepBackWhileBothTracksPauseLosesNoSound`,
+`TestVideoThatTakesBackItsOwnHoleDoesNotWaitForTheSound` and `TestAShortLeapInAPauseAmongBFramesLosesNoPicture`.
 
 ## Cost
 

@@ -303,6 +303,12 @@ func TestSoundInLongMessagesThatTakesBackItsOwnHoleIsInSyncAtOnce(t *testing.T) 
 	}
 }
 
+func TestVideoThatTakesBackItsOwnHoleDoesNotWaitForTheSound(t *testing.T) {
+	t.Parallel()
+	r := films(t)[1].trial(1, 0)
+	r.play(t, always, r.spoil(fault{kind: "detour", from: filmStart + 1641*milli, to: filmStart + 5641*milli, by: 755 * milli, byArrival: true})...)
+}
+
 // One fault in mid-stream needs no keyframe to recover from.
 func TestAStrayOrAStallCostsNothingAndAJumpOneDiscontinuity(t *testing.T) {
 	t.Parallel()

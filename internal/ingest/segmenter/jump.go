@@ -166,7 +166,14 @@ func (c *clock) soundMeasures(s step) bool {
 // soundIsToCome reports whether the sound has yet to reach the video's step. Only then does it show how much room a jump must leave for it.
 func (c *clock) soundIsToCome() bool {
 	v, a := &c.video, &c.audio
-	return a.expected && (!a.begun || a.strayed() == 0 && a.idle <= videoLead && !a.wokeSince(v.last) && a.last < v.last+v.ahead+v.held[0].idle+a.run+jitter/2)
+	if !a.begun {
+		return a.expected
+	}
+	// Video that has moved alone is no guide to where the sound should be.
+	if v.moved != 0 && v.last-v.movedAt <= skew && !c.bothMoved() {
+		return false
+	}
+	return a.strayed() == 0 && a.idle <= videoLead && !a.wokeSince(v.last) && a.last < v.last+v.ahead+v.held[0].idle+a.run+jitter/2
 }
 
 // joins reports whether a step fits better with the other track's offset than with its own.
