@@ -62,6 +62,10 @@ A model-run attempt to break it found three new bugs, all with files of uneven l
 
 The wider stories found one more: a second variant's first file, still waiting when the first variant started, was met as new. One story of 700 still fails. There a file waits for another sender's lower number at its gateway, while its own next file is taken at another, and gets 410.
 
+The same attempt then found that an outage of the ledger let a refused second sender in, on 8 channels of 24. The group missed the files that the gateway took meanwhile, and the second sender's next continued that stale trail exactly.
+The gateway now tells the group of those files before it asks about any other. A file that does not continue its broadcast waits for the group, and starts nothing.
+My first form let a file wait 2.5 s for the group when there was a second sender, and that one's file of the same number passed it. `TestASecondSenderStaysOutThroughAnOutageOfTheLedger` shows both.
+
 ## Later
 
 The test's stories first shared one source of randomness, so a seed did not always give the same story. They also sent the second variant later after each lost file.

@@ -70,14 +70,14 @@ func TestAnUploadThatTricklesInCostsNoOtherItsDeadline(t *testing.T) {
 	})
 }
 
-// A paused group answers nothing until a time. It then hears its gateways in their order, whichever asked first.
+// A paused group answers nothing for a time. It then hears its gateways in their order, whichever asked first.
 type paused struct {
 	member
-	until time.Time
+	from, until time.Time
 }
 
 func (p *paused) wake(ctx context.Context) error {
-	if time.Now().After(p.until) {
+	if time.Now().Before(p.from) || time.Now().After(p.until) {
 		return nil
 	}
 	select {
@@ -93,6 +93,11 @@ func (p *paused) AttributeUpload(ctx context.Context, channel string, f *playlis
 		return playlist.Attribution{}, err
 	}
 	return p.member.AttributeUpload(ctx, channel, f, came)
+}
+
+func (p *paused) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	_ = p.wake(ctx)
+	return p.member.Start(ctx, s)
 }
 
 func (p *paused) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
@@ -172,5 +177,30 @@ func TestALongUploadThatIsOvertakenMakesNoRivalOfItsSender(t *testing.T) {
 			requests.Wait()
 			assert.Equal(u.t, slices.Repeat([]int{2000}, 6+long), u.shape())
 		})
+	}
+}
+
+func TestASecondSenderStaysOutThroughAnOutageOfTheLedger(t *testing.T) {
+	for _, lag := range []int{1, 2, 3} {
+		for _, outage := range []time.Duration{3100 * time.Millisecond, 4600 * time.Millisecond, 7 * time.Second} {
+			withUploads(t, func(u *uploads) {
+				p := &paused{member: member{u.group, 1}}
+				u.server.Pipeline = p
+				var requests sync.WaitGroup
+				var want []int
+				p.from = time.Now().Add(13500 * time.Millisecond)
+				p.until = p.from.Add(outage)
+				for seq := 10; seq < 26; seq++ {
+					requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
+					if time.Sleep(700 * time.Millisecond); seq >= 14 && seq < 25 {
+						requests.Go(func() { assert.NotEqual(u.t, http.StatusOK, u.put(seq-lag, rival(seq-lag)).Code) })
+					}
+					time.Sleep(1300 * time.Millisecond)
+					want = append(want, seq)
+				}
+				requests.Wait()
+				assert.Equal(u.t, want, u.order(), "%d files behind, through %s", lag, outage)
+			})
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -24,6 +26,8 @@ const (
 
 var errUnread = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is; send it again", ingest.ErrUnavailable)
 
+var errNoWord = fmt.Errorf("%w: it cannot reach the channel's playlist group, and so cannot tell whose the upload is; send it again", ingest.ErrUnavailable)
+
 var errOvertaken = fmt.Errorf("%w: another broadcast began while this upload waited; send it again", ingest.ErrUnavailable)
 
 // A word is what the group has said of an upload. err is nil if it may be listed.
@@ -32,6 +36,8 @@ type word struct {
 	err error
 	// begun is the uploader's when the group was asked.
 	begun int
+	// silent says that it did not answer, so that all of this is the gateway's own.
+	silent bool
 }
 
 // undecided reports whether the group must be asked again.
@@ -44,30 +50,50 @@ func settled(err error) bool {
 	return errors.As(err, new(*playlist.ListedUpload)) || errors.Is(err, playlist.ErrTooLate) || errors.Is(err, playlist.ErrGap) || errors.Is(err, playlist.ErrOnItsWay)
 }
 
+// An unheard upload was taken while the group did not answer.
+type unheard struct {
+	file  *playlist.File
+	came  time.Time
+	heard atomic.Bool
+}
+
 // question returns a function that asks the group, and needs no lock. An upload that follows on from the last goes on without
-// an answer, so that an outage leaves gaps. Any other goes on to a Start, which asks again.
+// an answer, so that an outage leaves gaps. The group is told of those first, or it would judge by a stale trail.
 func (in *incoming) question() func() word {
-	file, came := in.file(), cmp.Or(in.uploaded, time.Now()).Add(-in.unread)
+	file, came, missed := in.file(), in.came(), slices.Clone(in.history.unheard)
 	leads, next := in.history.trail.Leads(file)
-	silence := word{Attribution: playlist.Attribution{Newest: in.newestBroadcast(), Joins: leads || in.history.find(in.uploadID) != nil}, begun: in.begun}
+	alone := time.Since(in.contested) > playlist.Silence
+	silence := word{Attribution: playlist.Attribution{Newest: in.newestBroadcast()}, begun: in.begun, silent: true}
+	if silence.Joins = next || leads && alone || in.history.find(in.uploadID) != nil; !silence.Joins && in.running() {
+		silence.err = errNoWord
+	}
 	within := otherCheck
-	if next && time.Since(in.contested) > playlist.OffAir || file.Hash == 0 {
+	if next || file.Hash == 0 {
 		within = nextCheck
 	}
 	return func() word {
 		recorder, ok := in.server.Pipeline.(ingest.UploadRecorder)
 		if !ok {
-			return silence
+			return word{Attribution: silence.Attribution, begun: silence.begun}
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), within)
 		defer cancel()
-		attribution, err := recorder.AttributeUpload(ctx, in.channel(), file, came)
-		if err != nil && !settled(err) && !errors.As(err, new(playlist.Refusal)) {
-			return silence
+		w := word{begun: silence.begun}
+		for _, u := range append(missed, &unheard{file: file, came: came}) {
+			if u.heard.Load() {
+				continue
+			}
+			w.Attribution, w.err = recorder.AttributeUpload(ctx, in.channel(), u.file, u.came)
+			if w.err != nil && !settled(w.err) && !errors.As(w.err, new(playlist.Refusal)) {
+				return silence
+			}
+			u.heard.Store(true)
 		}
-		return word{attribution, err, silence.begun}
+		return w
 	}
 }
+
+func (in *incoming) came() time.Time { return cmp.Or(in.uploaded, time.Now()).Add(-in.unread) }
 
 // ask also reports whether this gateway has taken the upload before.
 func (in *incoming) ask() (w word, known bool) {

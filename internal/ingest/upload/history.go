@@ -33,6 +33,8 @@ type history struct {
 	// trail and name, which lacks the number, are the newest's.
 	trail playlist.Trail
 	name  string
+	// unheard has those that the playlist group may not know of, oldest first.
+	unheard []*unheard
 }
 
 // find returns the answer to an upload that was taken, or nil.
@@ -52,7 +54,11 @@ func (h *history) newest() pastUpload {
 }
 
 // add records an upload that was taken. One that is taken again replaces the newest.
-func (h *history) add(in *incoming, a *answer) {
+func (h *history) add(in *incoming, a *answer, heard bool) {
+	h.unheard = slices.DeleteFunc(h.unheard, func(u *unheard) bool { return u.heard.Load() })
+	if !heard {
+		h.unheard = append(h.unheard[max(0, len(h.unheard)+1-rememberedUploads):], &unheard{file: in.file(), came: in.came()})
+	}
 	h.dropRenditions(repliedUploads - 1)
 	if len(h.taken) == 0 {
 		h.first, h.trail = in.uploadID, playlist.NewTrail(in.file())

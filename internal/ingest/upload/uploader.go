@@ -147,9 +147,11 @@ func (in *incoming) offer(request ingest.Request, turn *turn, bytes int) (reply,
 			in.released = time.Now()
 		}
 		r, err := in.obey(w, request, turn, bytes)
-		if errors.Is(err, errOutdated) {
+		switch {
+		case errors.Is(err, errOutdated):
 			continue
-		} else if !undecided(err) || time.Now().After(until) {
+		case errors.Is(err, errNoWord) && time.Since(in.uploaded) < playlist.Deadline:
+		case !undecided(err) || time.Now().After(until):
 			return r, err
 		}
 		turn.stepAside() // The other sender's next upload must not wait for this one.
@@ -182,7 +184,7 @@ func (in *incoming) obey(w word, request ingest.Request, turn *turn, bytes int) 
 	case in.head.resumes(in):
 		w.Joins = true
 	case w.err != nil:
-		if !settled(w.err) {
+		if !settled(w.err) && !w.silent {
 			in.contested = time.Now()
 		}
 		return in.answerBy(in.blame(w.err))
@@ -203,7 +205,7 @@ func (in *incoming) obey(w word, request ingest.Request, turn *turn, bytes int) 
 	turn.pass()
 	in.program.Store(uint32(in.followed))
 	go in.reserve(a, bytes)
-	in.history.add(in, a)
+	in.history.add(in, a, !w.silent || !w.Joins)
 	return reply{answer: a, close: a.use()}, nil
 }
 

@@ -128,11 +128,11 @@ func (t *Trail) ties(f *File) (kept ties) {
 
 func (t ties) has(all ties) bool { return t&all == all }
 
-// Leads reports whether a later file has the trail's address and clock, and whether none is missing before it.
+// Leads reports whether a later file has the trail's address and clock, and whether it is the very next in every way.
 func (t *Trail) Leads(f *File) (leads, next bool) {
 	kept := t.ties(f)
 	leads = f.Number > t.last.Number && (kept | t.loose).has(byAddress|byClock)
-	return leads, leads && kept&(byNextNumber|byNextFrame) != 0
+	return leads, leads && kept&(byNextNumber|byNextFrame) != 0 && (kept | t.loose).has(byCounters)
 }
 
 // Add makes a file the newest, unless it is older than that.

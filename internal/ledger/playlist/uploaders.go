@@ -189,7 +189,11 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 	}
 	// An earlier uploader's bytes are its retry, unless the one on air sends the same pictures.
 	borrowed := again != nil && !replay && !slices.Contains(s.run(), *again)
+	retry := again != nil && !replay && !borrowed
 	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
+		if retry && on != nil && v.Number > on.last.Number {
+			on.hear(v) // Its gateway took it in an outage.
+		}
 		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !ch.sending(now) {
 			return nil, r
 		}
@@ -197,7 +201,6 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 	if on != nil && s.tie.alike && v.Number == s.tie.number && (v.Hash == s.tie.hash || v.is(&on.last)) {
 		return nil, Result{Refusal: ErrAlike}
 	}
-	retry := again != nil && !replay && !borrowed
 	if retry && len(s.uploaders) == 0 { // Its broadcast began before an upgrade.
 		on = s.meet(v)
 		on.role = incumbent
