@@ -22,3 +22,10 @@
 **Test.** `TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt`, in `internal/ingest`.
 
 **Cost.** A file that waits 6 s for the one before it is now a gap.
+
+## Still open: the retries
+
+Where the first try had a position, the group does know its age. I had it tell the gateway, which dated the retry by that, and the test below passed.
+But `TestGatewayThatIsCutOffSendsItsEncodersAway` then failed, every time. The first gateway had held the upload for 5.3 s, and the second gave it up as a gap at 5.7 s, where it had listed it before.
+[That hold is fixed now](cut-off-gateway-holds-upload.md), which leaves a retry about 3 s. The change was not tried again after that, and is left out. `TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline` is marked as failing.
+Where the first gateway never reached the group, no fix is possible.

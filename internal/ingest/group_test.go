@@ -49,7 +49,7 @@ func (m member) apply(cmd playlist.Command, at time.Time) (playlist.Result, erro
 		return r, r.Refusal
 	case r.Listed != nil:
 		return r, r.Listed
-	case cmd.Op == playlist.OpStart, cmd.Op == playlist.OpBar:
+	case cmd.Op == playlist.OpStart && r.Behind == 0, cmd.Op == playlist.OpBar:
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.current = r.Broadcast
@@ -76,6 +76,9 @@ func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 		cmd.Upload, cmd.UploadHash, cmd.Marks = f.Upload, f.Hash, f.Marks
 	}
 	r, err := m.apply(cmd, s.Came.At)
+	if cmd.Displaces = r.Behind; r.Behind != 0 { // The leader would ask that gateway first.
+		r, err = m.apply(cmd, s.Came.At)
+	}
 	return r.Broadcast, err
 }
 

@@ -16,6 +16,8 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt(t *testing.T) {
@@ -203,4 +205,31 @@ func TestASecondSenderStaysOutThroughAnOutageOfTheLedger(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A dying gateway opens a segment's position, and is never heard again.
+type dying struct{ member }
+
+func (d dying) Submit(_ context.Context, s ingest.Segment) (ingest.Result, error) {
+	_, _ = d.apply(playlist.Command{
+		Op: playlist.OpOpen, Broadcast: s.Header.Broadcast, Position: s.Header.Position, Source: proof.Hash{2}, DurationMs: 2000, Upload: playlist.Upload(s.Upload),
+	}, time.Now())
+	return ingest.Result{}, io.ErrClosedPipe
+}
+
+// See journal/retried-upload-is-new.md.
+func TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline(t *testing.T) {
+	const symptom = "the retry has a new 6 s"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	withUploads(t, func(u *uploads) {
+		first := &uploads{t: u.t, server: upload.New(ingest.NewServer(dying{member{u.group, 2}}))}
+		defer func() { assert.NoError(u.t, first.server.Drain(context.Background())) }()
+		sent := time.Now()
+		first.refused(0, http.StatusServiceUnavailable)
+		time.Sleep(4 * time.Second)
+		u.ok(0, piece(0, 2000))
+		assert.WithinDuration(u.t, sent, u.listed()[0].Ingested, 0, symptom)
+	})
 }

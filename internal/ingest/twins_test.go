@@ -216,6 +216,31 @@ func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
 	}
 }
 
+func TestFilesThatOvertakeByLongAreNoRivalsOfASenderOnAnotherClock(t *testing.T) {
+	for _, late := range [][]int{{2}, {2, 3}} {
+		withUploads(t, func(u *uploads) {
+			u.ok(0, piece(100, 2000))
+			time.Sleep(4 * time.Second)
+			var requests sync.WaitGroup
+			want := []int{100}
+			for seq := range 6 {
+				if !slices.Contains(late, seq) {
+					want = append(want, seq)
+					requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
+					time.Sleep(50 * time.Millisecond)
+				}
+			}
+			time.Sleep(800 * time.Millisecond)
+			for _, seq := range late {
+				u.refused(seq, http.StatusGone) // As with no sender before it, the others have waited 300 ms.
+			}
+			u.ok(6, piece(6, 2000))
+			requests.Wait()
+			assert.Equal(u.t, append(want, 6), u.order())
+		})
+	}
+}
+
 func TestALoneSendersFileThatSkipsOneForGoodIsTaken(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		u.ok(0, piece(0, 2000))

@@ -8,30 +8,44 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// restartAt starts file 0 at a gateway. At the first, which has the uploader on air, it must wait until that is overdue.
+func (l *leader) restartAt(t *testing.T, gateway int) string {
+	start := strings.Fields(fmt.Sprint("start n2 upload=0 via=", gateway))
+	if gateway == 1 {
+		require.Equal(t, "UNSURE", l.play(t, start))
+		l.wait(3000)
+	}
+	return l.play(t, start)
+}
+
 func TestAnUploaderMayRestartAfterAnyNumberOfFiles(t *testing.T) {
-	for files := ReplayUploads + 1; files < rememberedUploads+2*ReplayUploads; files++ {
-		l := newLeader()
-		play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
-		play("start n1 upload=0")
-		for i := range files {
-			play("whose upload=%d", i)
-			play("list 1 %d a%[1]d upload=%[1]d", i)
-			play("whole 1 1 upload=%d", i)
+	for gateway := 1; gateway <= 2; gateway++ {
+		for files := ReplayUploads + 1; files < rememberedUploads+2*ReplayUploads; files++ {
+			l := newLeader()
+			play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+			play("start n1 upload=0")
+			for i := range files {
+				play("whose upload=%d", i)
+				play("list 1 %d a%[1]d upload=%[1]d", i)
+				play("whole 1 1 upload=%d", i)
+			}
+			require.Equal(t, fmt.Sprint("#2 at ", files), l.restartAt(t, gateway))
+			require.Equal(t, "joins", play("whose upload=1 via=%d", gateway), "the same film's next files are no retries")
 		}
-		require.Equal(t, fmt.Sprint("#2 at ", files), play("start n2 upload=0 via=2"))
-		require.Equal(t, "joins", play("whose upload=1 via=2"), "the same film's next files are no retries")
 	}
 }
 
 func TestAnUploaderMayRestartJustBelowWhereTheLastBegan(t *testing.T) {
-	l := newLeader()
-	play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
-	play("start n1 upload=3")
-	for i := range ReplayUploads + 1 {
-		require.Equal(t, "joins", play("whose upload=%d", i+3))
-		require.Equal(t, "listed gw1", play("list 1 %d a%[1]d upload=%d", i, i+3))
+	for gateway := 1; gateway <= 2; gateway++ {
+		l := newLeader()
+		play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+		play("start n1 upload=3")
+		for i := range ReplayUploads + 1 {
+			require.Equal(t, "joins", play("whose upload=%d", i+3))
+			require.Equal(t, "listed gw1", play("list 1 %d a%[1]d upload=%d", i, i+3))
+		}
+		require.Equal(t, "#2 at 9", l.restartAt(t, gateway))
 	}
-	require.Equal(t, "#2 at 9", play("start n2 upload=0 via=2"))
 }
 
 func TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut(t *testing.T) {
