@@ -47,6 +47,7 @@ The lab's `crowd` ran in four pairs, on four cores that other programs also used
 In the first of the new runs the gateways got 0.80 of their core, against 0.88 to 0.93 in all others, and the finding was a fetch that timed out after 2 s. I did not trace it further.
 
 A model-run attempt to break this found that a connection that the full port closed passed for a hang-up. Of 1,000 patient viewers behind one address, where 660 fit, over 4,000 fetches got 503. The port now gives its own cause.
+None then got 503, but a port that is too small closes those who wait: two runs on busy cores served 423 and 816 fetches, where two with the 503s had served 1,423 and 1,935.
 
 ## Tests
 
