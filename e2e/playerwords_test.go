@@ -137,3 +137,22 @@ func TestPlayerShowsTheProofOfWhatItPlaysThoughTheNextBroadcastHasBegun(t *testi
 	p.eval(theVideo + ".play()")
 	p.matches(`[...subjects].join()`, fmt.Sprintf(`segment (%d|%d|%d),`, paused.Position+2, paused.Position+3, paused.Position+4))
 }
+
+func TestPlayerSaysThatGapsAreLostVideoThoughItsPlaylistWasEmpty(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom")
+	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
+	p := openPlayer(t, c.WatchURL)
+	p.shows("#state", "Playing")
+	encoder.Kill()
+	awaitDrained(t, c)
+	p.shows("#notice", "^The broadcast's next seconds are late")
+	for _, w := range n.Workers {
+		w.Pause()
+	}
+	first := p.await("the page", func(playerState) bool { return true })
+	encode(t, c.RTMPURL, smallPicture, withSound)
+	p.await("gaps", func(s playerState) bool { return s.Gaps > first.Gaps+1 })
+	p.shows("#notice", "^The broadcast is losing video")
+}

@@ -29,6 +29,8 @@ const tickMs = 250;
 const explainAfterMs = 1000;
 const stuckAfterMs = 4000;
 const pollMs = 1000;
+/** A run of gaps is over once none has been seen for this long. */
+const gapsLastMs = 6000;
 /** The first segment after an outage waits this long once it is seen. With a session's start, the second may then be 1 s late. */
 const headStartMs = 700;
 /** hls.js reads the list of renditions only once, and only from one gateway, so the session looks this often for more. */
@@ -84,6 +86,7 @@ export class Session {
   #movedAt = performance.now();
   #unstuckAt = performance.now();
   #stalledAt = Infinity;
+  #gapAt = -Infinity;
   #polling = false;
   /** Whether the last playlist that hls.js was given has ended. */
   #closed = false;
@@ -279,7 +282,7 @@ export class Session {
     if (details === ErrorDetails.LEVEL_EMPTY_ERROR || withdrawn) {
       // All has aged out or been played, or the rendition has left the ladder.
       // hls.js would ask less and less often, and could not join what comes to what it has.
-      const cause = this.#closed ? states.ended : states.late;
+      const cause = this.#closed ? states.ended : this.#whyEmpty();
       this.#trouble = this.#onScreen || this.#start.from > 0 ? cause : states.starting;
       this.#hls.stopLoad();
       return this.#awaitVideo(this.#lacks());
@@ -298,8 +301,19 @@ export class Session {
   async #missed(position) {
     // A segment that has a proof was listed, so if the audio rendition lacks it, it has no sound.
     const silent = this.#start.soundOnly && (await this.#listings.claimAt(position)) !== undefined;
-    this.#trouble = silent ? states.silent : states.gaps;
-    if (!silent) view.showGap(position);
+    if (silent) this.#trouble = states.silent;
+    else this.#noteGap(position);
+  }
+
+  /** @param {number} position */
+  #noteGap(position) {
+    [this.#trouble, this.#gapAt] = [states.gaps, performance.now()];
+    view.showGap(position);
+  }
+
+  /** Says why an open playlist has nothing to play. A short one can be empty between two gaps. */
+  #whyEmpty() {
+    return performance.now() - this.#gapAt < gapsLastMs ? states.gaps : states.late;
   }
 
   /**
@@ -325,8 +339,13 @@ export class Session {
           this.#leaveAt(first);
           return this.#tick();
         }
-        if (gapsFrom(text, position).length > 0) await this.#tryOtherRenditions(position);
-        else this.#silent = false;
+        const gaps = gapsFrom(text, position);
+        if (gaps.length === 0) {
+          this.#silent = false;
+          if (this.#trouble === states.gaps) this.#trouble = this.#whyEmpty();
+        } else if (!(await this.#tryOtherRenditions(position)) && !this.#stop.signal.aborted) {
+          for (const gap of gaps) this.#noteGap(gap);
+        }
         if (!text.includes("#EXT-X-ENDLIST")) awaited = endOf(text);
         else if (this.#trouble?.tone === "waiting") this.#trouble = states.ended;
       } catch (error) {
