@@ -83,3 +83,35 @@ func TestALiarsLeapsAreBounded(t *testing.T) {
 	l.apply(startOf("news", "second"))
 	require.Equal(t, ErrFenced, l.apply(leapTo(l.machine.View("news").Next() + 1000)).Results[0].Refusal)
 }
+
+func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
+	l := newLeader()
+	leap := func(channel string, p proof.Position) {
+		start := startOf(channel, "first")
+		start.Announce = AnnounceAll
+		l.apply(start, Command{Op: OpLeap, Channel: channel, Broadcast: 1, Position: p})
+	}
+	for i := range 2 * MaxCollected {
+		leap(fmt.Sprint("liar", i), MaxLeap)
+	}
+	const lost = 20
+	leap("outage", keptGaps+lost)
+	leap("news", 0)
+	gap := l.openOf("news", 1, 0, "source", 1, 0)
+	gap.Op = OpDecide
+	l.apply(gap)
+
+	told := map[string]int{}
+	var answers []Answer
+	for round := range 4 * lost {
+		l.wait(1)
+		notices := l.collect(1, answers...).Notices
+		answers = nil
+		for _, n := range notices {
+			told[n.Subject]++
+			answers = append(answers, Answer{Number: n.Number, Taken: true})
+		}
+		require.Equal(t, 1, told["news"], "round %d", round)
+	}
+	require.Equal(t, lost, told["outage"])
+}

@@ -207,9 +207,9 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 			if q == broadcastQueue || q == convictionQueue {
 				out.Told = append(out.Told, queue[i].told())
 			}
-			o.letters[q] = withoutEvent(queue, i)
+			o.letters[q] = withoutEvent(now, queue, i)
 		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
-			o.letters[q], o.dropped = withoutEvent(queue, i), o.dropped+1
+			o.letters[q], o.dropped = withoutEvent(now, queue, i), o.dropped+1
 		case queue[i].carrier == gateway:
 			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)
 		}
@@ -217,18 +217,18 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 }
 
 // withoutEvent removes a letter, or the first gap of its run.
-func withoutEvent(queue []letter, i int) []letter {
+func withoutEvent(now Time, queue []letter, i int) []letter {
 	n := queue[i].Notice
 	if n.events() == 1 {
 		return slices.Delete(queue, i, i+1)
 	}
 	n.Number, n.Position, n.Times, n.Refusals = n.Number+1, n.Position+1, n.Times-1, 0
-	queue[i] = letter{Notice: n}
+	queue[i] = letter{Notice: n, free: now}
 	return queue
 }
 
-// choose returns the first letters of lanes that a gateway may try now. Those that were never refused come first,
-// and then those that have waited longest, so that any number which are never taken starve no other.
+// choose returns the first letters of lanes that a gateway may try now. Single events that were never refused come first,
+// and then those that have waited longest, so that any number which are never taken, or are long runs, starve no other.
 func (o *outbox) choose(now Time, gateway uint64) (chosen []*letter) {
 	type lane struct {
 		subject string
@@ -245,7 +245,7 @@ func (o *outbox) choose(now Time, gateway uint64) (chosen []*letter) {
 			}
 			switch {
 			case seen[in], !l.ready(now, gateway):
-			case l.Refusals == 0:
+			case l.Refusals == 0 && l.events() == 1:
 				chosen = append(chosen, l)
 			default:
 				retries = append(retries, l)
