@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -180,4 +181,32 @@ func TestAnOutputWhoseCheckDidNotFinishOutlastsItsGateway(t *testing.T) {
 	require.NoError(t, referee.Start())
 	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
 	require.Equal(t, cheat.Key[:], n.inspect().Convictions[0].Worker)
+}
+
+func TestADoubtThatCanNeverBeHeardBarsNothing(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1})
+	ledger, referee, doubted := n.Ledgers[0], n.Referees[0], identity.New()
+	receipt := &proof.Receipt{Job: proof.Job{Channel: "news", Engine: n.inspect().Engines[0].Id}, Worker: doubted.Key()}
+	doubted.Sign(n.Network.Key, receipt)
+	require.NoError(t, cluster.Stop(bounded(t), referee, ledger))
+	dir := filepath.Join(ledger.DataDir(), "disputes")
+	store, err := docket.OpenStore(dir, n.Network.Key, nil)
+	require.NoError(t, err)
+	_, err = store.FileDispute(t.Context(), &v1.Dispute{Receipt: canon.Marshal(receipt), Ruling: docket.Doubted})
+	require.NoError(t, err)
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, os.Chtimes(files[0], time.Time{}, time.Now().Add(-time.Minute)))
+	require.NoError(t, cluster.Start(bounded(t), ledger))
+	require.NoError(t, referee.Start())
+	eventually(t, "the referee to give it up", func() bool { return strings.Contains(referee.LogTail(200), "unheard") })
+	require.NotContains(t, referee.LogTail(200), "closed unheard")
+
+	require.NoError(t, cluster.Stop(bounded(t), referee, ledger))
+	store, err = docket.OpenStore(dir, n.Network.Key, nil)
+	require.NoError(t, err)
+	list, err := store.ListDisputes(t.Context(), new(v1.ListDisputesRequest))
+	require.NoError(t, err)
+	require.Equal(t, docket.Doubted, list.Disputes[0].Ruling)
+	require.Empty(t, store.Accused(), "it would hold a bond for a day")
 }

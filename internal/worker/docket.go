@@ -23,6 +23,8 @@ const (
 	lapseAfter = 40 * time.Second
 	// After a doubt, a referee leaves the next for restFactor times as long as that took. Live checks need it more.
 	restFactor = 3
+	// A doubt whose evidence no node has is looked at again after lapsedDoubtWait.
+	lapsedDoubtWait = time.Hour
 )
 
 // workDocket rules, one at a time, on the disputes that no gateway has brought: it may have stopped, or have had no referee.
@@ -59,9 +61,13 @@ func (w *worker) workDocket(ctx context.Context) {
 			tries := adjourned[claim].tries
 			wait := min(time.Second<<min(tries, 10), longestAdjournment)
 			adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
-			switch {
+			switch lapsed := errors.Is(err, docket.ErrNoEvidence) && time.Since(c.FiledAt) > lapseAfter; {
 			case ctx.Err() != nil:
-			case errors.Is(err, docket.ErrNoEvidence) && time.Since(c.FiledAt) > lapseAfter:
+			case lapsed && doubted:
+				// A rejection would bar bytes that failed no check, and a clearance would outrank an accusation that is on its way.
+				slog.Info("a doubt is left unheard", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "error", err)
+				adjourned[claim] = adjournment{until: time.Now().Add(lapsedDoubtWait)}
+			case lapsed:
 				// Its bytes stay barred. Left open, it would have an honest party's work bought twice for a day.
 				slog.Warn("a dispute is closed unheard", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "error", err)
 				w.docket.Rule(&claim, docket.Rejected)

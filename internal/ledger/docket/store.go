@@ -280,13 +280,13 @@ func (s *Store) sweep(now time.Time) {
 	s.era += 2
 }
 
-// Accused returns the workers against whom this node has an open dispute, or a doubt.
+// Accused returns the workers against whom this node has an open dispute, or a doubt that can be heard.
 func (s *Store) Accused() map[proof.Key]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	accused := map[proof.Key]bool{}
 	for _, r := range s.records {
-		if r.ruling <= Open {
+		if r.ruling == Open || r.ruling == Doubted && r.evidenceBytes > 0 {
 			accused[r.worker] = true
 		}
 	}
