@@ -108,17 +108,15 @@ func relay(t *testing.T, server string, change func(datagram []byte)) string {
 	return near.LocalAddr().String()
 }
 
-func TestAServerThatStopsTakesAllTheSRTThatItHasAcknowledged(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, &pipeline{})
+// sendSRT returns once the server has acknowledged all of the data.
+func sendSRT(t *testing.T, address string, latency time.Duration, data []byte) gosrt.Conn {
 	config := gosrt.DefaultConfig()
-	config.StreamId, config.PeerLatency = key, 2*time.Second
-	conn, err := gosrt.Dial("srt", w.srt, config)
+	config.StreamId, config.PeerLatency = key, latency
+	conn, err := gosrt.Dial("srt", address, config)
 	require.NoError(t, err)
-	defer conn.Close()
+	t.Cleanup(func() { conn.Close() })
 	sent := uint64(0)
-	// The third piece shows that the last frame of the second is whole.
-	for packet := range slices.Chunk(slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)), 7*mpegts.PacketBytes) {
+	for packet := range slices.Chunk(data, 7*mpegts.PacketBytes) {
 		_, err := conn.Write(packet)
 		require.NoError(t, err)
 		sent++
@@ -128,7 +126,30 @@ func TestAServerThatStopsTakesAllTheSRTThatItHasAcknowledged(t *testing.T) {
 		conn.Stats(&stats)
 		return stats.Accumulated.PktSentUnique == sent && stats.Instantaneous.PktSendBuf == 0
 	})
+	return conn
+}
+
+func TestAServerThatStopsTakesAllTheSRTThatItHasAcknowledged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	// The third piece shows that the last frame of the second is whole.
+	sendSRT(t, w.srt, 2*time.Second, slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)))
 	w.stop()
 	assert.GreaterOrEqual(t, w.frames(), 120)
 	assert.False(t, w.ended(), "the encoder may go on at another gateway")
+}
+
+func TestAServerThatStopsKeepsNoSRTCallerWaitingForAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	quick := sendSRT(t, w.srt, 0, nil)
+	// This one's buffer outlasts all that a stop waits for it, which is 4 s.
+	sendSRT(t, w.srt, time.Minute, piece(0, 2000)[:mpegts.PacketBytes])
+	told := make(chan time.Time)
+	go func() {
+		_, _ = quick.Read(make([]byte, 2048))
+		told <- time.Now()
+	}()
+	w.stop()
+	assert.Greater(t, time.Since(<-told), time.Second)
 }

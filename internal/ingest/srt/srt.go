@@ -168,12 +168,13 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	defer conn.Close()
 	answer.from.Store(conn.LocalAddr())
 	pieces := make(chan []byte, backlog)
-	peer := listener.log.watch(conn, s, pieces)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	peer := &caller{conn: conn, server: s, pieces: pieces, stop: stop}
+	listener.log.peers.Store(conn.SocketId(), peer)
 	defer listener.log.peers.Delete(conn.SocketId())
 	var end error
 	go func() { end = peer.pump(); close(pieces) }()
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
 	channel := ingest.ChannelOf(r.StreamKey)
 	go func() { stop(peer.count(ctx, s.Memory.Hold(channel))) }()
 	held := s.Memory.Hold(channel)
@@ -196,6 +197,7 @@ type caller struct {
 	server *ingest.Server
 	// pieces have left the library, and wait for the segmenter.
 	pieces chan []byte
+	stop   context.CancelCauseFunc
 	// left says that it has sent its shutdown packet, and finished that it did so by choice.
 	left, finished atomic.Bool
 	// unanswered is when the first ACK was sent to which it has not replied, if any.
@@ -263,12 +265,6 @@ type eavesdropper struct {
 	deafUntil atomic.Pointer[<-chan struct{}]
 }
 
-func (g *eavesdropper) watch(conn gosrt.Conn, s *ingest.Server, pieces chan []byte) *caller {
-	peer := &caller{conn: conn, server: s, pieces: pieces}
-	g.peers.Store(conn.SocketId(), peer)
-	return peer
-}
-
 // Print hears of a shutdown on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
 func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() string) {
 	const ack, ackAck, shutdown = "control:send:ACK:cif", "control:recv:ACKACK:dump", "control:recv:shutdown:dump"
@@ -293,13 +289,13 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 	}
 }
 
-// playOut takes no more video until ctx ends, and returns once every caller's buffer is empty.
+// playOut takes no more video until ctx ends, and stops each caller once its own buffer is empty.
 func (g *eavesdropper) playOut(ctx context.Context) {
 	g.deafUntil.Store(new(ctx.Done()))
 	var callers sync.WaitGroup
 	for _, found := range g.peers.Range {
 		if peer, ok := found.(*caller); ok {
-			callers.Go(peer.playOut)
+			callers.Go(func() { peer.playOut(); peer.stop(ingest.ErrStopping) })
 		}
 	}
 	callers.Wait()
