@@ -104,10 +104,10 @@ func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 		b.server.Report(b.channel, errAhead)
 	}
 	_ = b.pace.WaitN(b.ctx, cost) // A stopped broadcast has little left.
-	if c.Last && b.last != nil {
+	if wait := time.Until(b.due); c.Last && b.last != nil && wait > 0 {
 		select {
 		case <-b.last.Done:
-		case <-time.After(time.Until(b.due)):
+		case <-time.After(wait):
 		}
 	}
 	b.slots <- struct{}{}
