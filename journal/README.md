@@ -244,10 +244,12 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [console-false-sentences](console-false-sentences.md) | The console's false sentences |
 | [console-prices-by-a-guess](console-prices-by-a-guess.md) | The console named the wrong account as running dry |
 | [conviction-announced-again](conviction-announced-again.md) | A conviction was announced again after a restore |
+| [convicts-debts-lapse](convicts-debts-lapse.md) | A convict got no ticket for a result that it had earned |
 | [copy-of-listed-output-is-paid](copy-of-listed-output-is-paid.md) | A worker was paid for copies of outputs that were already listed |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since `21d8135` cost |
 | [customer-fills-change-log](customer-fills-change-log.md) | A customer with no money filled every node's change log |
 | [customer-holds-off-suspension](customer-holds-off-suspension.md) | A customer that kept changing its channel kept staff from suspending it |
+| [cut-off-gateway-holds-upload](cut-off-gateway-holds-upload.md) | A gateway that was cut off held an upload until it was too late to send elsewhere |
 | [dead-connection-takes-channel](dead-connection-takes-channel.md) | A dead connection took the channel from the live one |
 | [dear-worker-hides-shortage](dear-worker-hides-shortage.md) | Workers above the rate cap hid a shortage |
 | [deleted-channel-comes-back](deleted-channel-comes-back.md) | A deleted channel came back with its key |
@@ -315,6 +317,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [leads-in-checks](leads-in-checks.md) | Four leads in checks, from reading |
 | [leads-in-clients](leads-in-clients.md) | Leads from the tests of clients |
 | [leap-among-b-frames](leap-among-b-frames.md) | A leap at a B-frame lost the rest of its GOP |
+| [leaps-starve-gap-events](leaps-starve-gap-events.md) | Long runs of gaps held up other channels' gap events |
 | [ledger-wait-booked-as-compute](ledger-wait-booked-as-compute.md) | A pause of the ledger was put down to workers |
 | [link-port-memory](link-port-memory.md) | Strangers on a gateway's link port took 1 GiB |
 | [listing-commits-after-finding](listing-commits-after-finding.md) | A listing committed after its own check had failed |
@@ -323,6 +326,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [lone-uploader-fenced](lone-uploader-fenced.md) | A lone uploader got 409 after a pause of the ledger |
 | [lone-uploader-is-its-own-rival](lone-uploader-is-its-own-rival.md) | An uploader was taken for a rival of its own |
 | [long-heads-on-node-ports](long-heads-on-node-ports.md) | A head could have thousands of lines on the ledger's port, the link's and the console's |
+| [long-outage-has-no-gaps](long-outage-has-no-gaps.md) | After an outage of over 256 s, the lost segments had no gaps |
 | [lost-disk-while-adding-third-node](lost-disk-while-adding-third-node.md) | One crash and one lost disk lost fundings while a third node was added |
 | [low-cap-closes-admission](low-cap-closes-admission.md) | An account with a low rate cap had other accounts refused |
 | [lower-rate-declines-jobs](lower-rate-declines-jobs.md) | An operator that lowered its rate had its own worker decline jobs |
@@ -351,7 +355,9 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [pause-uses-up-unlock-period](pause-uses-up-unlock-period.md) | A restore's pause used up the time to convict a retired worker |
 | [paused-ledger-admits-broadcasts](paused-ledger-admits-broadcasts.md) | A paused ledger let encoders on air, with only gaps |
 | [paused-peer-holds-up-node](paused-peer-holds-up-node.md) | A peer that was paused in mid-copy kept a node from serving |
+| [peers-full-link](peers-full-link.md) | With one peer, a gateway took that peer's full link for its own |
 | [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
+| [player-calls-gaps-late](player-calls-gaps-late.md) | The player called a run of gaps late, once its playlist had been empty |
 | [player-ended-says-losing-video](player-ended-says-losing-video.md) | The player never said that a broadcast had ended, if it ended in a gap |
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
 | [player-keeps-removed-quality](player-keeps-removed-quality.md) | The player froze when its chosen quality left the ladder |
@@ -393,6 +399,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [remove-loses-conviction-evidence](remove-loses-conviction-evidence.md) | Replacing ledger nodes over a slow link lost the evidence of convictions |
 | [remove-while-disputes-copy](remove-while-disputes-copy.md) | A node could be removed while another was copying its disputes |
 | [removed-segment-lost-with-gateway](removed-segment-lost-with-gateway.md) | A segment that had left the playlist died with one gateway |
+| [repaired-copy-out-of-reach](repaired-copy-out-of-reach.md) | A repaired copy could land where no fetch looked |
 | [replace-all-ledger-nodes](replace-all-ledger-nodes.md) | Moving every ledger node took the network down |
 | [replaced-is-last-word](replaced-is-last-word.md) | A channel went off air with `replaced` as its last event |
 | [replaced-node-takes-change-log](replaced-node-takes-change-log.md) | The guide to replacing a node threw its change log away |
@@ -432,6 +439,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [sound-takes-back-its-hole](sound-takes-back-its-hole.md) | Sound that took back its own hole was lost past the next keyframe |
 | [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |
 | [srt-drain-drops-acknowledged](srt-drain-drops-acknowledged.md) | A draining gateway threw away SRT video that it had acknowledged |
+| [srt-finish-taken-for-timeout](srt-finish-taken-for-timeout.md) | An SRT caller that was held up as it finished left its playlist open |
 | [srt-lost-handshake-reply](srt-lost-handshake-reply.md) | One lost packet failed an SRT handshake |
 | [srt-packet-kills-gateway](srt-packet-kills-gateway.md) | Three SRT packets killed a gateway |
 | [srt-timeout-taken-for-finish](srt-timeout-taken-for-finish.md) | An SRT caller that timed out closed its playlist |
@@ -452,6 +460,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [undone-restore-voids-later-changes](undone-restore-voids-later-changes.md) | After a restore was undone, a redo passed over all that followed |
 | [unfiled-evidence-outside-memory](unfiled-evidence-outside-memory.md) | Evidence that was not yet filed lay outside `memory_mb` |
 | [unfinished-check-frees-cheat](unfinished-check-frees-cheat.md) | An unfinished check was forgotten after 30 s without a referee |
+| [unheard-doubt-bars-bytes](unheard-doubt-bars-bytes.md) | A doubt that lost its evidence barred honest bytes |
 | [unknown-fields-bloat](unknown-fields-bloat.md) | An owner grew every node with fields that no build knows |
 | [unread-lists-fill-ledger](unread-lists-fill-ledger.md) | An owner that read no answers filled the leader's memory |
 | [unused-channel-hangs-ledger](unused-channel-hangs-ledger.md) | A channel that never broadcast hung every ledger node |
@@ -485,6 +494,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [verify-passes-unsigned-media](verify-passes-unsigned-media.md) | `tombola verify` passed a channel that played forged media |
 | [void-ticket-wins-after-restore](void-ticket-wins-after-restore.md) | A ticket that had been voided could win after a restore |
 | [votes-split-again](votes-split-again.md) | Votes split again and again |
+| [waiting-viewers-pin-memory](waiting-viewers-pin-memory.md) | Viewers who waited for CPU took a gateway to twice its memory |
 | [way-back-forgets](way-back-forgets.md) | After a way back, a redo made nothing and found no problem |
 | [webhook-failing-sticks](webhook-failing-sticks.md) | One refused event left an alert firing |
 | [webhook-https-dead-connection](webhook-https-dead-connection.md) | One silent connection to the auth webhook refused every broadcast |

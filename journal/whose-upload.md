@@ -70,3 +70,7 @@ My first form let a file wait 2.5 s for the group when there was a second sender
 
 The test's stories first shared one source of randomness, so a seed did not always give the same story. They also sent the second variant later after each lost file.
 That hid a change of variant: both stall together, and the second took the channel if it came first. One that has been refused before now waits 1 s for the other.
+
+## Still open
+
+One story of the first 700 goes wrong. An uploader whose numbers skip moves to another gateway while its file waits behind another sender's, and that file gets 410. `TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits` plays it, and is marked as expected to fail.

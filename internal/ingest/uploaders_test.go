@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -369,17 +370,28 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothing(t *testing.T) {
 	for seed := range uint64(*uploaderSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}
-				for clock := range 1 + seed%3 {
-					s.gateways = append(s.gateways, &uploads{t: t, server: upload.New(ingest.NewServer(member{s.group, clock + 1}))})
-				}
-				s.play()
-				for _, g := range s.gateways {
-					require.NoError(t, g.server.Drain(t.Context()))
-				}
-				s.check()
-			})
+			playStory(t, seed)
 		})
 	}
+}
+
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits(t *testing.T) {
+	if knownbug.Fails(t, ".ts: 410") {
+		return
+	}
+	playStory(t, 352)
+}
+
+func playStory(t *testing.T, seed uint64) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}
+		for clock := range 1 + seed%3 {
+			s.gateways = append(s.gateways, &uploads{t: t, server: upload.New(ingest.NewServer(member{s.group, clock + 1}))})
+		}
+		s.play()
+		for _, g := range s.gateways {
+			require.NoError(t, g.server.Drain(t.Context()))
+		}
+		s.check()
+	})
 }
