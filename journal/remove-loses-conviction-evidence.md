@@ -15,6 +15,8 @@ Evidence was copied in the background, and `serving` waited only for disputes.
 A node serves only once it has asked every peer that answers for the parts that it lacks, with time for a slow link. So `add` and `remove` wait for that too.
 It asks the members one at a time, and names the parts that it has. It used to fetch all parts from every node of its network file at once.
 
+The first form made one pass, whatever came of it. A later test killed the old node in mid-copy, and lost evidence again. The pass is now repeated until no transfer breaks off, and the peers that answered make a majority with the node. A file that a peer cannot read counts as one that it lacks.
+
 The guide now changes `network.json` before it revokes the old node, since with one node the file named no other.
 
 ## Test

@@ -112,7 +112,8 @@ func (s *service) GetEvidence(ctx context.Context, r *pb.GetEvidenceRequest) (*p
 		var part pb.Evidence
 		data, err := os.ReadFile(f.path(c.Id, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			// To fail would keep a peer that copies from ever serving.
+			slog.Warn("could not read a conviction's evidence", "error", err)
 		}
 		if proto.Unmarshal(data, &part) == nil && client.CheckEvidence(s.network.Key, c, &part) == nil {
 			proto.Merge(all, &part)
@@ -146,9 +147,10 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 		}
 	}
 	longest := client.EvidenceTimeout(maxEvidenceRequestBytes)
-	sources := s.peers()
-	for _, c := range s.machine.Held() {
-		sources = s.copyOne(ctx, peers, sources, c, longest)
+	for !s.copyAll(ctx, peers, longest) {
+		if !pace.Sleep(ctx, copyEvery) {
+			return
+		}
 	}
 	s.evidence.copied.Store(true)
 
@@ -172,9 +174,22 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 	})
 }
 
-// copyOne asks one peer after another for the parts that are still missing, and returns those peers that answer.
-func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses []string, c *pb.Conviction, timeout time.Duration) []string {
-	return slices.DeleteFunc(addresses, func(address string) (silent bool) {
+// copyAll reports whether no transfer broke off, and the peers that answered throughout make a majority with this node.
+func (s *service) copyAll(ctx context.Context, peers *client.Client, timeout time.Duration) bool {
+	sources := s.peers()
+	members := 1 + len(sources)
+	for _, c := range s.machine.Held() {
+		var broke bool
+		if sources, broke = s.copyOne(ctx, peers, sources, c, timeout); broke {
+			return false
+		}
+	}
+	return 2*(1+len(sources)) > members
+}
+
+// copyOne asks one peer after another for the parts that are still missing. It returns those that answer, and whether a transfer broke off and left some missing.
+func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses []string, c *pb.Conviction, timeout time.Duration) (answering []string, broke bool) {
+	answering = slices.DeleteFunc(addresses, func(address string) (silent bool) {
 		kept, whole := s.evidence.kept(c.Id)
 		if whole {
 			return false
@@ -188,15 +203,18 @@ func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses [
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		evidence, err := peers.Node(address).GetEvidence(ctx, &pb.GetEvidenceRequest{Conviction: c.Id, Except: kept})
-		silent = connect.CodeOf(err) == connect.CodeDeadlineExceeded
 		if err == nil {
 			_, err = s.KeepEvidence(ctx, evidence)
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			broke = true
 		}
 		if err != nil {
 			slog.Debug("could not copy a conviction's evidence", "conviction", hex.EncodeToString(c.Id), "node", address, "error", err)
 		}
-		return silent
+		return false
 	})
+	_, whole := s.evidence.kept(c.Id)
+	return answering, broke && !whole
 }
 
 // kept names the parts that have a file.

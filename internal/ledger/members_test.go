@@ -3,15 +3,19 @@
 package ledger_test
 
 import (
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
@@ -31,6 +35,40 @@ func newLoneNetwork(t *testing.T) *network {
 	return n
 }
 
+// behindRelay starts the lone node again on another port, and passes its own on to that. reset breaks every connection so far.
+func (n *network) behindRelay() (reset func()) {
+	m := n.members[0]
+	n.stops[m.Name]()
+	alone := &identity.Network{Key: n.public.Key, PlaylistGroups: n.public.PlaylistGroups, Engine: n.public.Engine, Ledgers: []string{m.Address}}
+	require.NoError(n, alone.Save(n.path("network.json")))
+	listener, hidden := must(net.Listen("tcp", m.Address)), raft.Member{Name: m.Name, Address: must(cluster.FreeAddress())}
+	var conns sync.Map
+	reset = func() {
+		for conn := range conns.Range {
+			conn.(net.Conn).Close()
+		}
+	}
+	n.Cleanup(func() { listener.Close(); reset() })
+	pass := func(to, from net.Conn) {
+		_, _ = io.Copy(to, from) // Either end may break.
+		to.Close()
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", hidden.Address)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			conns.Store(near, nil)
+			go pass(near, far)
+			go pass(far, near)
+		}
+	}()
+	n.start(hidden)
+	return reset
+}
+
 // hang makes the reads of a file hang, until they are freed.
 func (n *network) hang(pattern string) (free func()) {
 	files := must(filepath.Glob(n.path(pattern)))
@@ -48,8 +86,8 @@ func (n *network) hang(pattern string) (free func()) {
 	}
 }
 
-// replaceSlowly requires that members change only once the new node has been able to read the files.
-func (n *network) replaceSlowly(pattern string, check func(added raft.Member)) {
+// replaceSlowly requires that members change only once the new node has been able to read the file, whatever happens meanwhile.
+func (n *network) replaceSlowly(pattern string, meanwhile func(), check func(added raft.Member)) {
 	free, added, old := n.hang(pattern), n.newMember("ledger-3"), n.members[0]
 	both := &identity.Network{Key: n.public.Key, PlaylistGroups: n.public.PlaylistGroups, Engine: n.public.Engine, Ledgers: []string{old.Address, added.Address}}
 	n.public = both
@@ -68,6 +106,8 @@ func (n *network) replaceSlowly(pattern string, check func(added raft.Member)) {
 	n.until(func() bool {
 		return must(n.admin.Node(added.Address).GetNode(n.ctx, &pb.GetNodeRequest{})).CopyingDisputes
 	})
+	meanwhile()
+	refused("ledger-3 is a member, but is still catching up", "add", added.Name, added.Address)
 	refused("is still copying", "remove", old.Name)
 	require.Len(n, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, 2)
 
@@ -88,7 +128,7 @@ func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
 		Evidence: &pb.Evidence{SourceStatement: canon.Marshal(statement), Source: []byte("source"), WorkerOutput: []byte("wrong")},
 	}
 	must(n.gateway.Dockets()(n.members[0].Address).FileDispute(n.ctx, dispute))
-	n.replaceSlowly("*/disputes/*.evidence.v1", func(added raft.Member) {
+	n.replaceSlowly("*/disputes/*.evidence.v1", func() {}, func(added raft.Member) {
 		got := must(n.referee.Dockets()(added.Address).GetDispute(n.ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}))
 		require.Equal(t, "wrong", string(got.Evidence.WorkerOutput))
 	})
@@ -97,10 +137,11 @@ func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
 func TestMembersChangeOnlyOnceTheEvidenceOfConvictionsIsCopied(t *testing.T) {
 	t.Parallel()
 	n := newLoneNetwork(t)
+	reset := n.behindRelay()
 	c, evidence := n.convictOf(1, []byte("source"))
 	evidence.WorkerOutput = []byte("wrong")
-	must(n.referee.Node(n.members[0].Address).KeepEvidence(n.ctx, evidence))
-	n.replaceSlowly("*/evidence/*.source.v1", func(added raft.Member) {
+	n.until(func() bool { return second(n.referee.Node(n.members[0].Address).KeepEvidence(n.ctx, evidence)) == nil })
+	n.replaceSlowly("*/evidence/*.source.v1", reset, func(added raft.Member) {
 		require.Equal(t, "source", string(must(n.admin.Node(added.Address).GetEvidence(n.ctx, &pb.GetEvidenceRequest{Conviction: c.Id})).Source))
 	})
 }
