@@ -223,3 +223,33 @@ func TestUploadsWhoseSoundIsSentAheadAreEachListedWhole(t *testing.T) {
 		}
 	}
 }
+
+// Forced keyframes catch up when a still screen begins to move, so one file has a single picture and a moment of sound.
+func TestAnUploadOfOneSlideLeavesItsTimeToTheMotionAfterIt(t *testing.T) {
+	t.Parallel()
+	var inputs []input
+	var times []int64
+	for at := int64(0); at < 16*second; {
+		var key []byte
+		if at <= 12*second+second/30 || at%(2*second) == 0 {
+			key = wide
+		}
+		in := picture(len(times), key, at, at)
+		inputs, times = append(inputs, in), append(times, at)
+		if inputs[len(inputs)-1].Key = key != nil; at < 12*second {
+			at += 3 * second
+		} else {
+			at += second / 30
+		}
+	}
+	for n := range 16 * second / audioStep {
+		inputs = append(inputs, sound(n, 2, int64(n)*audioStep))
+	}
+	v := upload(t, inSendingOrder(inputs))
+	pictures, _ := v.played()
+	for n, at := range times {
+		require.NotEmpty(t, pictures[n], "picture %d", n)
+		require.InDelta(t, at, int64(pictures[n][0].at), 2*milli, "picture %d", n)
+	}
+	require.Zero(t, v.discontinuities)
+}

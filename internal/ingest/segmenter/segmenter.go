@@ -175,11 +175,15 @@ func (s *Segmenter) drain() error {
 
 // end returns where the frames in hand end. Audio a little past the video does not count, nor does audio that is only ahead.
 func (s *Segmenter) end() ticks {
-	end := s.start
-	if s.video.unshown() > 0 {
-		end = max(end, s.video.end())
+	v, end, heard := &s.video, s.start, s.audio.next-s.soundLead()
+	if v.unshown() > 0 {
+		end = max(end, v.end())
+		// A slow rate says little of when the next picture is shown, and the next file may have it at once.
+		if s.clock.fileEnds && s.audio.begun && v.step() > slack && end > heard+slack {
+			end = max(s.start, v.top+ms, heard)
+		}
 	}
-	if heard := s.audio.next - s.soundLead(); len(s.audio.frames) > 0 && (s.video.unshown() == 0 || heard > end+slack) {
+	if len(s.audio.frames) > 0 && (v.unshown() == 0 || heard > end+slack) {
 		end = max(end, heard)
 	}
 	return end
