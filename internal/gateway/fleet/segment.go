@@ -133,7 +133,7 @@ func (f *Fleet) Cause(seg *Segment) string {
 	case seg.Failure != "":
 		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
 	case seg.HeldBack:
-		return "the gateway has lately been too slow to list what it paid for, so it did not buy this segment"
+		return "the gateway could not list this channel's last paid segment, so it did not buy this segment"
 	case seg.NoChecker:
 		return "its jobs must be checked, and the gateway has neither a referee nor a second operator's worker to do that"
 	case lines != "":

@@ -75,7 +75,7 @@ type Segment struct {
 	Attempts []Trace
 	// Failure is the last reason that a worker gave for failing on it.
 	Failure string
-	// HeldBack says that it was not bought, since nothing showed that it could be listed in time. NoChecker says that nobody could have checked it.
+	// HeldBack says that it was not bought, since its channel's breaker had tripped. NoChecker says that nobody could have checked it.
 	HeldBack, NoChecker bool
 
 	stage stage
@@ -94,11 +94,9 @@ type Segment struct {
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
-	// boughtAt is when its trailer first left, or zero. risked says that the breaker had tripped by then.
-	boughtAt time.Time
-	risked   bool
-	// thrifty says that it is a probe that may well be lost, and so keeps only its lowest rendition.
-	thrifty bool
+	// boughtAt is when its trailer first left, or zero. probe says that its channel's breaker had tripped by then.
+	submittedAt, boughtAt time.Time
+	probe                 bool
 	// checksAll says that every job of it was to be checked from the start.
 	checksAll bool
 	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
@@ -131,7 +129,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	if seg.Newcomer {
 		seg.began = seg.began.Add(lateAfter)
 	}
-	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
+	seg.submittedAt, seg.checksAll = s.now, seg.Resent || s.now.Before(c.checkUntil)
 	jobs := make([]job, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
 		jobs[i] = job{seg: seg, profile: profile, check: seg.checksAll}
@@ -275,9 +273,7 @@ func (seg *Segment) age(now time.Time) time.Duration {
 }
 
 func (s *Scheduler) finish(seg *Segment) {
-	if seg.stage = done; seg.HeldBack {
-		s.trippedUntil = s.now.Add(closesAfter)
-	}
+	seg.stage = done
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output

@@ -126,7 +126,7 @@ func (s *Scheduler) planPart(p *part, onAir []*channel) (excess float64) {
 func (s *Scheduler) uncut(jobs []*job) []*job {
 	seg := jobs[0].seg
 	cut := seg.jobs[:len(seg.jobs)-1]
-	if s.timeLeft(seg, wholeShare) >= 0 && !seg.thrifty {
+	if s.timeLeft(seg, wholeShare) >= 0 {
 		cut = cut[:min(seg.channel.cut, len(cut))]
 	}
 	for len(jobs) > 0 && slices.Contains(cut, jobs[0]) && (len(jobs) > 1 || seg.hasMoreThan(jobs)) {
