@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -70,10 +71,8 @@ func (n *network) behindRelay() (reset func()) {
 }
 
 // hang makes the reads of a file hang, until they are freed.
-func (n *network) hang(pattern string) (free func()) {
-	files := must(filepath.Glob(n.path(pattern)))
-	require.Len(n, files, 1)
-	file, aside := files[0], n.path("aside")
+func (n *network) hang(file string) (free func()) {
+	aside := filepath.Join(n.TempDir(), "aside")
 	data := must(os.ReadFile(file))
 	require.NoError(n, os.Rename(file, aside))
 	require.NoError(n, syscall.Mkfifo(file, 0o600))
@@ -88,8 +87,13 @@ func (n *network) hang(pattern string) (free func()) {
 
 // replaceSlowly requires that members change only once the new node has been able to read the file, whatever happens meanwhile.
 func (n *network) replaceSlowly(pattern string, meanwhile func(), check func(added raft.Member)) {
-	free, added, old := n.hang(pattern), n.newMember("ledger-3"), n.members[0]
-	both := &identity.Network{Key: n.public.Key, PlaylistGroups: n.public.PlaylistGroups, Engine: n.public.Engine, Ledgers: []string{old.Address, added.Address}}
+	var frees []func()
+	for _, file := range must(filepath.Glob(n.path(pattern))) {
+		frees = append(frees, n.hang(file))
+	}
+	require.Len(n, frees, len(n.members))
+	added, old, addresses := n.newMember("ledger-3"), n.members[len(n.members)-1], slices.Clone(n.public.Ledgers[:len(n.members)])
+	both := &identity.Network{Key: n.public.Key, PlaylistGroups: n.public.PlaylistGroups, Engine: n.public.Engine, Ledgers: append(addresses, added.Address)}
 	n.public = both
 	require.NoError(n, both.Save(n.path("network.json")))
 	n.admin = n.party(proof.RoleAdmin)
@@ -109,9 +113,11 @@ func (n *network) replaceSlowly(pattern string, meanwhile func(), check func(add
 	meanwhile()
 	refused("ledger-3 is a member, but is still catching up", "add", added.Name, added.Address)
 	refused("is still copying", "remove", old.Name)
-	require.Len(n, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, 2)
+	require.Len(n, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, len(n.members)+1)
 
-	free()
+	for _, free := range frees {
+		free()
+	}
 	n.run(0, "add", added.Name, added.Address, "--timeout=5m")
 	check(added)
 	n.run(0, "remove", old.Name, "--timeout=5m")
@@ -119,7 +125,7 @@ func (n *network) replaceSlowly(pattern string, meanwhile func(), check func(add
 
 func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
 	t.Parallel()
-	n := newLoneNetwork(t)
+	n := newNetwork(t)
 	statement := &proof.Source{Channel: "news", Hash: proof.Sum([]byte("source")), DurationMs: 2000}
 	receipt := &proof.Receipt{Job: proof.Job{Channel: "news", Source: proof.Digest(n.public.Key, statement)}, Output: proof.Sum([]byte("wrong")), Worker: n.worker.Key()}
 	n.worker.Sign(n.public.Key, receipt)
@@ -127,7 +133,9 @@ func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {
 		Receipt:  canon.Marshal(receipt),
 		Evidence: &pb.Evidence{SourceStatement: canon.Marshal(statement), Source: []byte("source"), WorkerOutput: []byte("wrong")},
 	}
-	must(n.gateway.Dockets()(n.members[0].Address).FileDispute(n.ctx, dispute))
+	for _, m := range n.members {
+		must(n.gateway.Dockets()(m.Address).FileDispute(n.ctx, dispute))
+	}
 	n.replaceSlowly("*/disputes/*.evidence.v1", func() {}, func(added raft.Member) {
 		got := must(n.referee.Dockets()(added.Address).GetDispute(n.ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}))
 		require.Equal(t, "wrong", string(got.Evidence.WorkerOutput))
