@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestScriptANodeWhoseLinkWasFullIsTriedAgainEverLater(t *testing.T) {
@@ -66,5 +68,28 @@ func TestScriptALinkThatIsOnlySlowOrFullInBurstsKeepsTheLead(t *testing.T) {
 			hosts[0].queue = 0
 			require(terms+w.keepWriting(2*time.Second) == 0, "the groups moved for a burst")
 		}
+	})
+}
+
+func TestScriptGroupsAreNotHandedAgainAndAgainToAFollowerWhoseLinkIsFull(t *testing.T) {
+	const symptom = "the groups keep moving"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	script(t, 3, func(w *world, hosts []*host) {
+		hosts[0].crash()
+		w.await("the next member's lead", hosts[1].leadsAll)
+		// Something else fills its link, whether or not it leads.
+		w.network.withhold = func(from, to *host, data []byte) bool {
+			if from == hosts[0] {
+				w.after(380*time.Millisecond, func() { w.deliver(from, to, data) })
+			}
+			return from == hosts[0]
+		}
+		hosts[0].start()
+		w.keepWriting(30 * time.Second)
+		terms := w.keepWriting(time.Minute)
+		require(terms == 0, "%s: %d elections in a minute", symptom, terms)
+		w.network.withhold = nil
 	})
 }
