@@ -432,6 +432,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
 | [silent-referee-loses-checked-rendition](silent-referee-loses-checked-rendition.md) | A rendition that two operators had made was paid for and left out |
 | [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
+| [slide-takes-the-next-uploads-time](slide-takes-the-next-uploads-time.md) | An upload's last slide took the time of the motion after it |
 | [slow-evidence-blocks-filings](slow-evidence-blocks-filings.md) | Evidence that was slow to upload blocked every later dispute |
 | [slow-upload-makes-gaps](slow-upload-makes-gaps.md) | One slow upload turned the backlog behind it into gaps |
 | [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
