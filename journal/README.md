@@ -289,6 +289,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [gap-without-event](gap-without-event.md) | Gaps made no event, and other events died with a gateway |
 | [gateway-pause-blamed-on-encoders](gateway-pause-blamed-on-encoders.md) | A gateway's pause was put down to its encoders |
 | [gateway-pause-ejects-workers](gateway-pause-ejects-workers.md) | A gateway that was paused for 4 s ejected its workers |
+| [handback-to-full-link](handback-to-full-link.md) | A leader hands its groups to a follower whose link is full |
 | [handed-in-result-finds-account-dry](handed-in-result-finds-account-dry.md) | A result that was handed in late went unpaid if its account had run dry |
 | [handed-in-result-not-recorded](handed-in-result-not-recorded.md) | The audit took the pay for a handed-in result for a ticket with no result |
 | [hang-up-test-failed-once](hang-up-test-failed-once.md) | The test of a publisher that hangs up failed once |
