@@ -153,3 +153,11 @@ func TestAServerThatStopsKeepsNoSRTCallerWaitingForAnother(t *testing.T) {
 	w.stop()
 	assert.Greater(t, time.Since(<-told), time.Second)
 }
+
+func TestAServerThatStopsEndsTheBroadcastOfAnSRTCallerThatHasFinished(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	require.NoError(t, sendSRT(t, w.srt, 2*time.Second, slices.Concat(piece(0, 2000), piece(1, 2000))).Close())
+	w.stop()
+	assert.True(t, w.ended())
+}

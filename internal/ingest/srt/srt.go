@@ -170,7 +170,7 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	pieces := make(chan []byte, backlog)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	peer := &caller{conn: conn, server: s, pieces: pieces, stop: stop}
+	peer := &caller{conn: conn, server: s, pieces: pieces, stop: stop, stopped: ctx.Done()}
 	listener.log.peers.Store(conn.SocketId(), peer)
 	defer listener.log.peers.Delete(conn.SocketId())
 	var end error
@@ -198,6 +198,8 @@ type caller struct {
 	// pieces have left the library, and wait for the segmenter.
 	pieces chan []byte
 	stop   context.CancelCauseFunc
+	// stopped is closed by stop, and once all its video has been read.
+	stopped <-chan struct{}
 	// left says that it has sent its shutdown packet, and finished that it did so by choice.
 	left, finished atomic.Bool
 	// unanswered is when the first ACK was sent to which it has not replied, if any.
@@ -295,10 +297,22 @@ func (g *eavesdropper) playOut(ctx context.Context) {
 	var callers sync.WaitGroup
 	for _, found := range g.peers.Range {
 		if peer, ok := found.(*caller); ok {
-			callers.Go(func() { peer.playOut(); peer.stop(ingest.ErrStopping) })
+			callers.Go(peer.drain)
 		}
 	}
 	callers.Wait()
+}
+
+// drain lets a caller that has left come to its own end, which closes its playlist.
+func (p *caller) drain() {
+	const patience = 3 * time.Second
+	if p.playOut(); p.left.Load() {
+		select {
+		case <-p.stopped:
+		case <-time.After(patience):
+		}
+	}
+	p.stop(ingest.ErrStopping)
 }
 
 // playOut watches the buffer and not the latency, since packets are due by the sender's clock, which drifts.
