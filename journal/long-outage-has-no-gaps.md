@@ -17,7 +17,7 @@
 A publisher can lie about its position. It could already make 128 gaps with each request, and a leap stores no more than that. A channel's gaps are sent one at a time, and at most 43,200 from leaps wait.
 
 After a restore, a sender is also far ahead, but its segments were listed. So a broadcast from before the restore still starts again, as does one that has lost over a day.
-A broadcast that ends in the outage, with no later segment, still gets at most 128 gaps, if its end reaches the group at all.
+A broadcast that ends in the outage, with no later segment, still gets at most 128 gaps, if its end reaches the group at all. `TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap` shows that, and is marked as a known bug.
 
 **Tests.** `internal/ledger/playlist/leap_test.go`, and `TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo` in `internal/ledger/playlink`.
 

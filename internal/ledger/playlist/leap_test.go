@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -114,4 +115,21 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 		require.Equal(t, 1, told["news"], "round %d", round)
 	}
 	require.Equal(t, lost, told["outage"])
+}
+
+func TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap(t *testing.T) {
+	const symptom = "lost segments have no gap"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	gapsOf := func(lost proof.Position) int {
+		l := onAirWithNotices(t)
+		require.Zero(t, l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1, Position: 1 + lost}).Results[0].Refusal)
+		for range 60 {
+			l.wait(1000)
+		}
+		return len(l.deliver(gapQueue))
+	}
+	require.Equal(t, MaxAhead, gapsOf(MaxAhead))
+	require.Equal(t, 2*MaxAhead, gapsOf(2*MaxAhead), symptom)
 }
