@@ -14,7 +14,7 @@ A random sample would cover that too. It was not chosen, because it lets a flood
 Dropping open disputes had two consequences. A gateway would have held a worker accused for a day over a dispute that the nodes took and then dropped; it now counts its own as open only while a node lists it, after the first minute.
 And a full node drops a ruling first, perhaps before a slow peer has copied it. So whoever has a ruling files it again when a node lists the dispute as open.
 
-What is left: two workers that fill their share against each other, and then swap parts. Only the first is convicted. They cannot choose each other as checkers.
+What is left: two workers that fill their share against each other, and then swap parts. Only the first is convicted. They cannot choose each other as checkers. `TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard` shows that the second's dispute is not kept, and is marked as a known bug.
 
 **Tests.** Those of `internal/ledger/docket/share_test.go`, from `TestOneCheatsDisputesDoNotCrowdOutAnothers` on.
 

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -136,4 +137,25 @@ func TestARulingThatOnlyItsRefereeStillHasIsFiledAgain(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Empty(t, s.Accused())
 	})
+}
+
+func TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard(t *testing.T) {
+	const symptom = "the second cheat's dispute was not kept"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	first, checker := identity.New(), identity.New()
+	s := (&host{dir: t.TempDir()}).start(t)
+	s.fill(flood(first, checker))
+	file := func(output string, rival proof.Key) (kept bool, _ error) {
+		receipt, evidence := signedBy(checker, output)
+		d := &pb.Dispute{Receipt: canon.Marshal(receipt), Rival: rival[:], Evidence: evidence}
+		err := s.file(d, time.Now())
+		_, kept = s.records[proof.Sum(d.Receipt)]
+		return kept, err
+	}
+	kept, err := file("wrong, and checked by a stranger", proof.Key{7})
+	require.True(t, kept, err)
+	kept, err = file("wrong, and checked by the first cheat", first.Key())
+	require.True(t, kept, "%s: %v", symptom, err)
 }
