@@ -203,6 +203,12 @@ func (n *network) slowLink(tenths *atomic.Int64) string {
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if strings.HasSuffix(r.Request.URL.Path, ".ts") {
 			r.Body = &trickle{r.Body, r.ContentLength/tenths.Load() + 1}
+		} else if strings.HasPrefix(r.Request.URL.Path, "/watch/") && r.StatusCode == http.StatusOK {
+			// The page names the gateway's own address, by which the player would go round the link.
+			page, err := io.ReadAll(r.Body)
+			page = bytes.ReplaceAll(page, []byte(origin.String()), bytes.Repeat([]byte(" "), len(origin.String())))
+			r.Body = io.NopCloser(bytes.NewReader(page))
+			return err
 		}
 		return nil
 	}
@@ -226,7 +232,8 @@ func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
 	encoder := encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
 	var tenths atomic.Int64
 	tenths.Store(4)
-	p := openPlayer(t, n.slowLink(&tenths)+"/watch/newsroom")
+	link := n.slowLink(&tenths)
+	p := openPlayer(t, link+"/watch/newsroom")
 	p.shows("#state", "Playing")
 	notices := p.recordNotices()
 
@@ -236,6 +243,7 @@ func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
 	p.playsOn("after the encoder's pause")
 	require.NotContains(t, notices(), "too slowly")
 
+	require.Equal(t, link, "http://"+p.await("its gateway", func(playerState) bool { return true }).Gateway)
 	tenths.Store(60)
 	p.shows("#notice", "too slowly")
 }
