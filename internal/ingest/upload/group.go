@@ -61,8 +61,8 @@ type unheard struct {
 // an answer, so that an outage leaves gaps. The group is told of those first, or it would judge by a stale trail.
 func (in *incoming) question() func() word {
 	file, came, missed := in.file(), in.came(), slices.Clone(in.history.unheard)
-	leads, next := in.history.trail.Leads(file)
 	alone := time.Since(in.contested) > playlist.Silence
+	leads, next := in.history.trail.Leads(file, alone)
 	silence := word{Attribution: playlist.Attribution{Newest: in.newestBroadcast()}, begun: in.begun, silent: true}
 	if silence.Joins = next || leads && alone || in.history.find(in.uploadID) != nil; !silence.Joins && in.running() {
 		silence.err = errNoWord

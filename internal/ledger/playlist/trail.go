@@ -128,11 +128,12 @@ func (t *Trail) ties(f *File) (kept ties) {
 
 func (t ties) has(all ties) bool { return t&all == all }
 
-// Leads reports whether a later file has the trail's address and clock, and whether it is the very next in every way.
-func (t *Trail) Leads(f *File) (leads, next bool) {
+// Leads reports whether a later file has the trail's address and clock, and whether it is the very next.
+// Its continuity counters matter only if it may be a rival's, since a trail's first file cannot show whether its sender keeps them.
+func (t *Trail) Leads(f *File, alone bool) (leads, next bool) {
 	kept := t.ties(f)
 	leads = f.Number > t.last.Number && (kept | t.loose).has(byAddress|byClock)
-	return leads, leads && kept&(byNextNumber|byNextFrame) != 0 && (kept | t.loose).has(byCounters)
+	return leads, leads && kept&(byNextNumber|byNextFrame) != 0 && (alone || (kept | t.loose).has(byCounters))
 }
 
 // Add makes a file the newest, unless it is older than that.
