@@ -456,6 +456,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [stop-leaves-tickets](stop-leaves-tickets.md) | A gateway that stopped cleanly left a vanished worker's tickets standing |
 | [stream-key-in-health](stream-key-in-health.md) | A mistyped upload URL showed the stream key in health and logs |
 | [task-arrives-after-ban](task-arrives-after-ban.md) | A task could reach a worker over 10 s after its ban |
+| [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Five tests failed by chance |
 | [thrifty-channel-keeps-others-on-trial](thrifty-channel-keeps-others-on-trial.md) | One thrifty channel kept all others new for a minute |
 | [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
 | [uncheckable-work-is-bought](uncheckable-work-is-bought.md) | Work that nobody could check was bought, and became gaps |
