@@ -15,7 +15,7 @@ The playlist group saw every gateway, but only numbers, and only of the files th
 ## Fix
 
 The gateway describes every file to the group, and does as it is told. The group keeps a trail for each of the last eight uploaders, on air or not, and puts each file on the trail that it continues.
-What happens to the file then depends only on that uploader's role: on air, waiting, replaced or ended. `uploaders.go` has all of it, and the gateway's `senders.go` and `twins.go` are gone.
+What happens to the file then depends only on that uploader's role: on air, waiting, replaced or ended. `uploaders.go`, `whose.go` and `attribute.go` have all of it, and the gateway's `senders.go` and `twins.go` are gone.
 
 Timestamps are the main evidence. They cannot be all of it, because ffmpeg that is started twice makes the same numbers and timestamps twice. Where a file continues two trails, the group takes, in this order:
 

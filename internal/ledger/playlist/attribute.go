@@ -1,0 +1,158 @@
+package playlist
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file decides whether an upload may be listed, by its uploader's role. Gateways bring every file here, the refused ones
+// too, and judge none themselves.
+
+// An Attribution is what a gateway must know to take an upload.
+type Attribution struct {
+	// Newest is the number of the channel's newest broadcast, which may have Ended.
+	Newest uint64
+	Ended  bool
+	// Joins says that the upload is from that broadcast's sender. Any other needs a Start.
+	Joins bool
+}
+
+// Fields implements canon.Value.
+func (a *Attribution) Fields(c *canon.Codec) {
+	canon.U64(c, &a.Newest)
+	c.Bool(&a.Ended)
+	c.Bool(&a.Joins)
+}
+
+// inquire runs Attribute.
+func (ch *channel) inquire(now Time, cmd *Command) (r Result) {
+	v := &visit{cmd.file(), now, cmd.Ingested.Clock}
+	if cmd.AgeMs != math.MaxUint32 {
+		v.came -= min(now, Time(cmd.AgeMs))
+	}
+	var u *uploader
+	if cmd.Closing {
+		r.Refusal = ch.mayClose(now, v)
+	} else {
+		u, r = ch.attribute(now, v, cmd)
+	}
+	r.Attribution = Attribution{ch.broadcast.Number, ch.phase == ended, u != nil && u.role == incumbent && ch.phase != ended}
+	return r
+}
+
+// attribute records a file as its uploader's. The result is zero if it may be listed, now or after a Start.
+func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Result) {
+	s := &ch.senders
+	for i := range s.uploaders {
+		u := &s.uploaders[i]
+		if u.last.Hash == 0 && v.is(&u.last) {
+			u.hear(v) // Only its beginning was known.
+		}
+		if u.role == banished && v.came >= u.heard.Add(u.last.length()+OffAir) {
+			u.role = outsider
+		}
+	}
+	on := s.incumbent()
+	if on != nil && v.Number > on.last.Number && ch.fits(on, v) {
+		// A file that had overtaken a very long one was taken for a new uploader's.
+		s.uploaders = slices.DeleteFunc(s.uploaders, func(u uploader) bool { return u.role < incumbent && u.first == v.Upload })
+		on = s.incumbent()
+	}
+	again, replay := ch.repeated(cmd)
+	if replay && v.Number > 1 && again.listed == 0 && ch.sending(now) {
+		replay = false // One that moved here in mid-stream may well retry a first file that failed.
+	}
+	// An earlier uploader's bytes are its retry, unless the one on air sends the same pictures.
+	borrowed := again != nil && !replay && !slices.Contains(s.run(), *again)
+	retry := again != nil && !replay && !borrowed
+	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
+		if retry && on != nil && v.Number > on.last.Number {
+			on.hear(v) // Its gateway took it in an outage.
+		}
+		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !ch.sending(now) {
+			return nil, r
+		}
+	}
+	if on != nil && s.tie.alike && v.Number == s.tie.number && (v.Hash == s.tie.hash || v.is(&on.last)) {
+		return nil, Result{Refusal: ErrAlike}
+	}
+	if retry && len(s.uploaders) == 0 { // Its broadcast began before an upgrade.
+		on = s.meet(v)
+		on.role = incumbent
+	}
+	u, refusal := ch.whose(now, v, retry, borrowed, replay)
+	switch {
+	case refusal != 0:
+		return nil, Result{Refusal: refusal}
+	case v.Hash == 0 && (u == nil || u != on):
+		return nil, Result{Refusal: ErrUnsure}
+	case u == nil:
+		u, on = s.meet(v), s.incumbent()
+	case u == on && borrowed:
+		s.fates, s.earlier = s.run(), 0
+	}
+	u.hear(v)
+	passed := func(f fate) bool { return f.Number > v.Number && f.placed(ch.pending[:ch.freeable(v.Upload)]) }
+	switch {
+	case u.role == banished, u.role == outsider && ch.sending(now):
+		refusal = ErrFenced
+	case u.role == outsider && v.Number < u.last.Number, u == on && slices.ContainsFunc(s.run(), passed):
+		refusal = ErrTooLate
+	case u.role == rival && on != nil && ch.phase == onAir:
+		refusal = s.detain(now, v, u, on)
+	case u == on && v.Hash != 0:
+		refusal = ch.queue(now, u, v)
+	}
+	return u, Result{Refusal: refusal}
+}
+
+// queue keeps an uploader's files in order when they are at several gateways, each of which would fence the others.
+func (ch *channel) queue(now Time, u *uploader, v *visit) Refusal {
+	a := &u.ahead
+	placed := slices.ContainsFunc(ch.senders.run(), func(f fate) bool { return f.Number >= a.number && f.placed(ch.pending) })
+	switch {
+	case placed, now >= a.until, v.Number < a.number:
+		*a = passage{v.Number, v.gateway, now.Add(dueSlack)}
+	case v.Number > a.number && v.gateway != a.gateway:
+		return ErrOnItsWay
+	}
+	return 0
+}
+
+// detain keeps a rival out until the uploader on air is overdue. Of two that have waited for that, as an encoder's variants do, the first may start first.
+func (s *senders) detain(now Time, v *visit, u, on *uploader) Refusal {
+	due := on.due()
+	if slices.ContainsFunc(s.uploaders, func(first uploader) bool {
+		return first.role == rival && first.since < u.since && first.since >= on.heard
+	}) {
+		due = due.Add(dueSlack)
+	}
+	switch beside := on.heard > u.since; {
+	case beside && now < due:
+		return ErrConflict
+	case now < due, beside && now < v.came.Add(dueSlack): // Variants stall together, and then come in any order.
+		return ErrUnsure
+	}
+	return 0
+}
+
+// mayClose judges a closing playlist by the name of its last file. If that does not show it to be from the uploader on air, that one has finished if no more comes.
+func (ch *channel) mayClose(now Time, v *visit) Refusal {
+	ends := func(u uploader) bool { return u.last.Number == v.Number && u.last.Name == v.Name }
+	on := ch.senders.incumbent()
+	if on == nil || ch.phase != onAir {
+		return 0
+	}
+	others := slices.ContainsFunc(ch.senders.uploaders, func(u uploader) bool { return u.role != incumbent && ends(u) && v.came < u.heard.Add(OffAir) })
+	switch {
+	case ends(*on) && !others:
+		return 0
+	case !ends(*on) && (others || on.heard > v.came):
+		return ErrFenced
+	case now < on.due():
+		return ErrUnsure
+	}
+	return 0
+}
