@@ -13,5 +13,5 @@ targets:
   wait_over_floor.p99: null
   wait_over_floor.p999: {max: 1}
   gateway_cores: null
-  gateway_peak_rss_mb: {max: 12800}
+  gateway_peak_rss_mb: {max: 10240}
   players.stalls: {max: 0}
