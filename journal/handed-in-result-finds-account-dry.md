@@ -24,6 +24,24 @@ The scheduler names all of its debts each second, and the payer gives back every
 **What is left.** An account can be dry already when the link ends, and stay so, with the worker away past the first ticket's draw. That ticket is then the only money there is. If it stands through the draw, the account pays for a result that usually does not exist.
 The loss is one worker's tasks on that account's last segments, and is made good if the account has money within the hour. `TestResultThatIsHandedInAfterItsDrawIsPaidThoughItsAccountWasDryAllAlong` is marked as failing for that.
 
+**An attempt at the rest, which failed.** The first ticket was left standing until its result came or could no longer come, however near its draw. That takes one condition out of `MayVoid`.
+It was run on real processes, with an account that was emptied before its worker's link ended, and a worker that was away for 100 s. The worker was paid in all 6 runs, where it had lost its pay in 2 of 5.
+But a gateway reports only one round, its first that is unsettled, and the leader then puts off that round and each later one by 20 s. In three runs of 111 s the whole network had 35 to 37 rounds, where it had 54.
+So any tenant with an empty account and a worker of its own could hold up everybody's draws, payouts and withdrawals for as long as it liked. And after the first 20 s the draw is made anyway, so the worker knows whether it has won before it hands anything in.
+
+**Why the ticket's own money cannot do it.** At the draw, the book's prize goes to whoever holds the point. So the money is still there afterwards only if the point fell on a void, and the point is public.
+Take two runs that are the same until the draw: in one the worker has a result and returns, and in the other it is dead. The gateway has four choices.
+
+| At the draw, the ticket | What breaks |
+|---|---|
+| Is void, as now | The live worker is paid only if money comes back |
+| Stands for good | The account pays the dead one, against P10 |
+| Stands, and its draw waits | Everyone's draws wait, since a round has one seed |
+| Is drawn, and its payout waits | A worker need only finish its winners |
+
+Two designs escape that, and neither was built. The ledger could move one book to a later round, which is a new command in its log.
+Or every ticket could have its cover before it is issued, since an owner can withdraw at any moment. That is a book for each job, where tickets exist so that the ledger has one for a thousand.
+
 **Tests.** `TestResultThatIsHandedInIsPaidThoughItsAccountHasRunDry` and `TestTicketThatADryAccountCannotCoverIsVoidOnceNoResultCanCome` in the scheduler. `TestACoveredDebtIsPaidThoughSegmentsTakeAllElse` and `TestACoverGoesBackWhole` in `internal/gateway/payments`.
 
 **Cost.** One book on the ledger for each task that had its trailer when its link ended, in escrow for up to 2 minutes. The first ticket's void comes up to a second later. A gateway that dies leaves its covers in escrow like its other books.

@@ -21,6 +21,26 @@ Two other cures failed. Giving only a first large chunk its own duration left wa
 
 **What is left.** The old test also wants waits under 0.5 s from 6 s after the loss, and they are 1.2 s then. The loss leaves about 1.7 s of work for the whole fleet, which has 6% to spare. `TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly` stays marked for that.
 
+## An attempt at the rest
+
+After the loss, the six workers spend 1.5 s on top renditions. Some were running already. The others are lost ladders that start again whole, in the 100 ms before the plan cuts them. Two changes were tried against that.
+
+| Change | Longest wait from 6 s on |
+|---|---|
+| None | 1.56 s |
+| A stalled worker's jobs wait for a new plan, which cuts as soon as capacity falls | 1.27 s |
+| In a full fleet, a cut also cancels the top renditions of segments that are still arriving | 1.25 s |
+| Both | 0.47 s |
+
+With both, the marked test passes. They were not kept:
+
+- Only 4 of 8 seeds were under 0.5 s, and the worst had 1.29 s. Redoing the lost lowest renditions alone takes about 0.9 s, of which 8% to spare clears 0.65 s in time. So the limit leaves next to nothing for chance.
+- A task that is cancelled before its trailer is not paid. The workers that were left did twice as much unpaid work, and four times as much when 10 were left, whose waits were 0.1 s without the changes.
+- The lowest rendition's price has only its share of the decoding, so it is too low once the others are cancelled.
+- `TestNewcomersAreTrimmedFirstAndThenEachPriority` failed.
+
+So the cure takes pay from honest workers to save a second of waiting. Without it no segment is lost, and the longest wait is 2 s of the 6.
+
 ## Test
 
 `TestAFleetThatBarelyFitsTheLowestRenditionsLosesNoSegmentAndCatchesUp` in `internal/gateway/scheduler`.

@@ -7,6 +7,14 @@
 **What was cured.** Most such results should never have been made: their cancels were [waiting to be read](cancel-unread-behind-trailer.md). And a result that crosses its cancel before the listing now counts toward the 20, since it cannot be a copy.
 With three starved workers, one run in two had ended 2.4% short before. With the first cure or both, one in four did, by 0.7%.
 
+**What goes unpaid on starved workers.** That run was repeated 12 times on two shared cores, with a gateway that logged each task. Seven ended short, by 0.3 to 5.4%, which is 1 to 23 results.
+In each, the shortfall was exactly the sum of the debts that still waited for their 20, so it is this bug and no other. Those results had come after their listings: either within 4 s of their cancels, or on a later link.
+They come in bursts as the starvation ends, and the broadcasts end 10 s later, too soon to earn 20 for each.
+
+**An attempt at the rest, which failed.** Each worker was allowed 32 late results in advance, to be worked off by later ones in time. The starved workers were then paid in full in 25 of 28 runs.
+Two of the others were traced to a slip in the attempt itself, and the third had no log. But a worker that transcodes nothing, and returns what it fetches as a viewer, earned 1,731 for 13 copies, where it earns 0.
+That is [a bug that was fixed](copy-of-listed-output-is-paid.md) come back. A key's bond is returned, so each new key would have the advance again, at each gateway.
+
 **Why the rest stays.** Honest outputs are equal bit for bit, and a listed one is public. So only something that is made by the work, and is never published, could tell the two apart. These were tried on ffmpeg 5.1, or reasoned through:
 
 | What a worker could show | Why not |

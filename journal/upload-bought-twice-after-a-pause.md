@@ -20,5 +20,14 @@ A gateway could also have skipped an upload whose sender has hung up. But ffmpeg
 **What is left.** A gateway that stays silent for 3.5 s after its workers were given the upload still has it bought again, as for a publisher. Those workers have earned their pay, and their outputs lie in the frozen gateway's sockets.
 So one price is lost whatever the others do: they can buy the upload again, or leave a gap that was paid for. They buy it, since viewers then lose nothing.
 The next gateway could not list the first workers' outputs either. Their receipts are for a source that the frozen gateway signed, and it alone knows which jobs were to be checked, so each would have to run again as a check.
+Waiting was tried: the leader kept the position for the silent gateway until it was a gap. Real processes ran it three times each way, with an upload priced 64 and a pause of 10 s.
+
+| The next gateway | The account paid | Viewers got |
+|---|---|---|
+| Takes over, as now | 128 | The segment |
+| Waits | 64 | A gap, and the retry was refused |
+
+So waiting wastes the same 64, and loses the segment too. It would also lose uploads whose gateway froze just before passing them on, which now cost nothing extra. The only other choice is that the first gateway voids its tickets when it wakes, which breaks P8.
+The loss is one price for each upload that the paused gateway's workers had and that it had not listed, once for each pause.
 P10 lets a gateway's death cost the segments in flight, and such a pause cannot be told from one.
 `TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain`, in `e2e`, shows it, and is marked as expected to fail.
