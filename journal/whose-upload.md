@@ -72,6 +72,14 @@ That fix also asked for unbroken continuity counters in a next file. A lone send
 The test's stories first shared one source of randomness, so a seed did not always give the same story. They also sent the second variant later after each lost file.
 That hid a change of variant: both stall together, and the second took the channel if it came first. One that has been refused before now waits 1 s for the other.
 
+## A file that waited for another sender's
+
+One story of the first 700 went wrong. A file that skips a number waited for every lower number at its gateway, and so for a replaced sender's files, which were streamed for 4 s each. Its own next file was taken at another gateway meanwhile, and it got 410.
+It now waits only for numbers from the last that this gateway took. `TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits` plays that story. A first file at a gateway can still wait so, since the last number there may be the other sender's.
+
 ## Still open
 
-One story of the first 700 goes wrong. An uploader whose numbers skip moves to another gateway while its file waits behind another sender's, and that file gets 410. `TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits` plays it, and is marked as expected to fail.
+One story of the first 1,500 goes wrong, with or without that change. A new encoder, whose numbers are the time of day, starts 22 s after a replaced one has stopped, and its first two files get 409.
+By my reading it is taken for that one: it has the same address, and 64 missing files may account for any clock in the next quarter of an hour.
+The cure is to give no `byClock` across more missing files than the time since the last allows. `Attribute` is in the log, so that would change how stored logs replay, and it needs a new version of the log.
+`TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastAReplacedOnes` is marked as expected to fail.

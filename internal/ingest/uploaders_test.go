@@ -376,10 +376,15 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothing(t *testing.T) {
 }
 
 func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits(t *testing.T) {
-	if knownbug.Fails(t, ".ts: 410") {
+	playStory(t, 352)
+}
+
+// See journal/whose-upload.md.
+func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastAReplacedOnes(t *testing.T) {
+	if knownbug.Fails(t, "1800000168.ts: 409") {
 		return
 	}
-	playStory(t, 352)
+	playStory(t, 861)
 }
 
 func playStory(t *testing.T, seed uint64) {

@@ -70,10 +70,17 @@ func (t *turn) skips() bool {
 
 // waitForLower returns when the uploads with lower numbers that are being served have left, and reports whether there were any.
 // One that skips a number also waits for those that come meanwhile.
-func (t *turn) waitForLower() bool {
+func (t *turn) waitForLower() bool { return t.waitForAllBut(func(*turn) bool { return false }) }
+
+// waitForSkipped is waitForLower for the uploader on air. A number from before the last that was taken is a retry, or another sender's.
+func (t *turn) waitForSkipped() {
+	t.waitForAllBut(func(other *turn) bool { return other.seq < t.next-1 })
+}
+
+func (t *turn) waitForAllBut(ignored func(*turn) bool) bool {
 	var lower []*turn
 	t.until(func(earlier []*turn, _ bool) bool {
-		if lower == nil {
+		if earlier = slices.DeleteFunc(earlier, ignored); lower == nil {
 			lower = earlier
 		}
 		if len(earlier) == 1 && earlier[0].read.IsZero() && time.Since(t.read) >= tooSlow {

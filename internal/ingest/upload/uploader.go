@@ -140,8 +140,10 @@ func (in *incoming) offer(request ingest.Request, turn *turn, bytes int) (reply,
 				continue
 			}
 		}
-		if w.err == nil && (waited || !w.Joins || turn.skips()) {
+		if w.err == nil && (waited || !w.Joins) {
 			turn.waitForLower()
+		} else if w.err == nil && turn.skips() {
+			turn.waitForSkipped()
 		}
 		if w.err == nil && waited {
 			in.released = time.Now()
