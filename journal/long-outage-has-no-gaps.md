@@ -17,8 +17,27 @@
 A publisher can lie about its position. It could already make 128 gaps with each request, and a leap stores no more than that. A channel's gaps are sent one at a time, and at most 43,200 from leaps wait.
 
 After a restore, a sender is also far ahead, but its segments were listed. So a broadcast from before the restore still starts again, as does one that has lost over a day.
-A broadcast that ends in the outage, with no later segment, still gets at most 128 gaps, if its end reaches the group at all. `TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap` shows that, and is marked as a known bug.
 
 **Tests.** `internal/ledger/playlist/leap_test.go`, and `TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo` in `internal/ledger/playlink`.
 
 **Cost.** A new command in log 5. A waiting gap's `Times` is the length of its run, so snapshots keep their form. After such an outage, the entries from before it leave the playlist at once, and the webhook gets an event for every lost segment.
+
+## A broadcast that ends in the outage
+
+It had no later segment to make the leap. If its end reached the group, it got 128 gaps. If the ledger came back over a minute after it, it got none, since its gateway had given up the note of its last segment.
+
+An end now leaps first, and the note is kept for a day. After its first minute the gateway reads the playlist before it sends it: if that has ended, only this gateway was away, and a gap would reopen it.
+That costs one more command for each end past position 128, and one waiting goroutine for each such channel. A gateway that restarts in the outage still forgets its notes.
+
+The marked test gave the group a bare end, and so asked for another rule of replay. It moved to `internal/ledger/playlink`, where the end is made, under the same name: `TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap`.
+Beside it are `TestABroadcastThatEndsLongBeforeAnOutageDoesGetsItsGaps` and `TestAGatewayThatWasCutOffForLongReopensNoPlaylist`.
+
+## Still open
+
+**A leap removes what was listed just before the outage.** That was billed, and if it waited behind an undecided position, viewers may never have seen it. It is at most the segments that were in flight.
+A playlist's positions have no holes, so it cannot hold both that entry and one that is over 1,024 later. Short of that, the cures are to store more gaps or to take the usage back, and either changes how stored logs replay.
+A gateway could put the leap off for a few seconds, but the live segments of that time would be gaps. `TestAListingFromJustBeforeALongOutageStaysInThePlaylistAfterIt` is marked as failing.
+
+**After a day, the webhook says `replaced`.** A gateway could take several leaps, but the group cannot tell a long outage from a publisher whose position is wrong, since its clock stands still.
+Each leap for such a publisher empties the playlist and sends 43,200 events, so some bound must stay, and an outage can outlast any. The reason that would be true needs a new kind of notice.
+No video is lost by it. `TestABroadcastGoesOnAfterAnOutageOfOverADay` is marked as failing.

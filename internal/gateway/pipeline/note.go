@@ -2,12 +2,9 @@ package pipeline
 
 import (
 	"context"
-	"errors"
-	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -35,10 +32,5 @@ func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
 		return
 	}
 	last.Store(noted)
-	// The gap of a channel's last note makes those before it, so only that one waits for the ledger.
-	go func() {
-		for errors.Is(p.Playlists.Note(context.WithoutCancel(ctx), &header, playlist.Upload(in.Upload), end), playlink.ErrUnavailable) && last.Load() == noted && time.Since(end) < playlist.Silence {
-			time.Sleep(checkEvery)
-		}
-	}()
+	go p.Playlists.KeepNoting(context.WithoutCancel(ctx), &header, playlist.Upload(in.Upload), end, func() bool { return last.Load() == noted })
 }

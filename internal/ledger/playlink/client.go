@@ -49,6 +49,7 @@ type Client struct {
 	groups       []*remote
 	writeBatcher *writeBatcher
 	grace        atomic.Int64
+	stopped      atomic.Bool
 
 	mu    sync.Mutex
 	links map[string]*link // by address
@@ -73,6 +74,7 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer func() {
 		running.Wait()
+		c.stopped.Store(true)
 		for _, g := range c.groups {
 			g.close()
 		}
@@ -213,6 +215,12 @@ func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, nex
 
 // End says that a broadcast has no positions from next on. Viewers are told once all before it are decided.
 func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
+	// An End is never too far ahead: it drops what is out of reach, and no leap can follow it.
+	if next > playlist.MaxAhead && c.mayLeap(broadcast) {
+		if err := c.leap(ctx, channel, broadcast, next-1); err != nil && !errors.As(err, new(playlist.Refusal)) {
+			return err
+		}
+	}
 	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Position: next})
 	return err
 }
@@ -244,17 +252,16 @@ func (c *Client) call(ctx context.Context, cmd playlist.Command) (playlist.Resul
 }
 
 // timedCall also returns when the try that was answered had been sent. It has the group catch up with a sender that an outage has left far ahead.
-// What a restore has forgotten was not lost, so a broadcast from before one must start again.
 func (c *Client) timedCall(ctx context.Context, cmd playlist.Command) (playlist.Result, time.Time, error) {
 	if !cmd.Valid() {
 		return playlist.Result{}, time.Time{}, playlist.ErrInvalid
 	}
 	g := c.group(cmd.Channel)
 	result, sent, err := g.timedCall(ctx, &cmd)
-	if !errors.Is(err, playlist.ErrTooFarAhead) || cmd.Broadcast < c.LeastBroadcast {
+	if !errors.Is(err, playlist.ErrTooFarAhead) || !c.mayLeap(cmd.Broadcast) {
 		return result, sent, err
 	}
-	if _, err := g.call(ctx, &playlist.Command{Op: playlist.OpLeap, Channel: cmd.Channel, Broadcast: cmd.Broadcast, Position: cmd.Position}); err != nil {
+	if err := c.leap(ctx, cmd.Channel, cmd.Broadcast, cmd.Position); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
 	return g.timedCall(ctx, &cmd)

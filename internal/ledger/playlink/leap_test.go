@@ -1,13 +1,16 @@
 package playlink
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
@@ -28,5 +31,109 @@ func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, view.Broadcast)
 		require.EqualValues(t, 1001, view.Next())
+	})
+}
+
+// gapEvents takes channel c's events, and returns the positions of its gaps.
+func (g *gateway) gapEvents() (gaps []proof.Position) {
+	for round := (playlist.Round{}); ; {
+		collected, err := g.Outbox(g.Group("c")).Collect(g.ctx(), round)
+		require.NoError(g.cluster.t, err)
+		if round.Answers = nil; len(collected.Notices) == 0 {
+			slices.Sort(gaps)
+			return gaps
+		}
+		for _, n := range collected.Notices {
+			if round.Answers = append(round.Answers, playlist.Answer{Number: n.Number, Taken: true}); n.Turn == playlist.Gapped {
+				gaps = append(gaps, n.Position)
+			}
+		}
+	}
+}
+
+func fromOneTo(last proof.Position) (all []proof.Position) {
+	for p := range last {
+		all = append(all, p+1)
+	}
+	return all
+}
+
+func onAirWithEvents(t *testing.T) (c *cluster, a *gateway) {
+	c = newCluster(t, 1, 1)
+	a = c.gateway("a")
+	a.Announce = playlist.AnnounceAll
+	a.start("c", 1)
+	require.True(t, a.list(source("c", 1, 0), time.Now()))
+	return c, a
+}
+
+func TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost, gaps     proof.Position
+		leastBroadcast uint64
+	}{
+		"as many as fit":  {lost: playlist.MaxAhead, gaps: playlist.MaxAhead},
+		"one more":        {lost: playlist.MaxAhead + 1, gaps: playlist.MaxAhead + 1},
+		"twice as many":   {lost: 2 * playlist.MaxAhead, gaps: 2 * playlist.MaxAhead},
+		"after a restore": {lost: 2 * playlist.MaxAhead, gaps: playlist.MaxAhead, leastBroadcast: 2},
+		"beyond belief":   {lost: 2 * playlist.MaxLeap, gaps: playlist.MaxAhead},
+	} {
+		simnet.Run(t, name, func(t *testing.T) {
+			_, a := onAirWithEvents(t)
+			a.LeastBroadcast = c.leastBroadcast
+			require.NoError(t, a.End(a.ctx(), "c", 1, 1+c.lost))
+			require.Contains(t, a.playlist(new(1+c.lost)), "END")
+			require.Equal(t, fromOneTo(c.gaps), a.gapEvents())
+		})
+	}
+}
+
+// keepNoting notes a position of channel c whose segment ended a minute ago, and closes its result when that is over.
+func (g *gateway) keepNoting(p proof.Position) <-chan struct{} {
+	over := make(chan struct{})
+	go func() {
+		defer close(over)
+		g.KeepNoting(g.cluster.t.Context(), new(source("c", 1, p).Header()), playlist.Upload{}, time.Now().Add(-playlist.Silence), func() bool { return true })
+	}()
+	return over
+}
+
+func TestABroadcastThatEndsLongBeforeAnOutageDoesGetsItsGaps(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		const last = 2 * playlist.MaxAhead
+		c, a := onAirWithEvents(t)
+		for _, h := range c.hosts {
+			h.stop()
+		}
+		noted := a.keepNoting(last)
+		time.Sleep(2 * timeout)
+		for _, h := range c.hosts {
+			h.start()
+		}
+		<-noted
+		require.Equal(t, fromOneTo(last), a.gapEvents())
+	})
+}
+
+func TestAGatewayThatWasCutOffForLongReopensNoPlaylist(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c, a := onAirWithEvents(t)
+		a.freeze(true, c.hosts...)
+		noted := a.keepNoting(3)
+		time.Sleep(playlist.Silence + time.Second)
+		a.freeze(false, c.hosts...)
+		<-noted
+		require.Equal(t, "END", a.playlist(nil))
+	})
+}
+
+// See journal/long-outage-has-no-gaps.md.
+func TestABroadcastGoesOnAfterAnOutageOfOverADay(t *testing.T) {
+	if knownbug.Fails(t, playlist.ErrTooFarAhead.Error()) {
+		return
+	}
+	simnet.Test(t, func(t *testing.T) {
+		_, a := onAirWithEvents(t)
+		require.True(t, a.list(source("c", 1, playlist.MaxLeap+1000), time.Now()))
 	})
 }

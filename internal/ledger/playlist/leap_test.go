@@ -117,19 +117,23 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 	require.Equal(t, lost, told["outage"])
 }
 
-func TestEverySegmentOfABroadcastThatEndsInALongOutageIsAGap(t *testing.T) {
-	const symptom = "lost segments have no gap"
+// See journal/long-outage-has-no-gaps.md.
+func TestAListingFromJustBeforeALongOutageStaysInThePlaylistAfterIt(t *testing.T) {
+	const symptom = "a segment that was billed is gone"
 	if knownbug.Fails(t, symptom) {
 		return
 	}
-	gapsOf := func(lost proof.Position) int {
+	keeps := func(next proof.Position) bool {
 		l := onAirWithNotices(t)
-		require.Zero(t, l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1, Position: 1 + lost}).Results[0].Refusal)
-		for range 60 {
-			l.wait(1000)
-		}
-		return len(l.deliver(gapQueue))
+		second := l.openOf("news", 1, 2, "second", 1, 0)
+		second.Op, second.Listing, second.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
+		require.False(t, l.apply(l.openOf("news", 1, 1, "first", 1, 0), second).Results[1].Entry.Gap())
+		require.EqualValues(t, 1, l.machine.View("news").Next(), "it waits behind the first")
+		l.elect(int64(next)*2000, 0)
+		l.apply(leapTo(next))
+		view := l.machine.View("news")
+		return view.First <= 2 && view.Next() > 2
 	}
-	require.Equal(t, MaxAhead, gapsOf(MaxAhead))
-	require.Equal(t, 2*MaxAhead, gapsOf(2*MaxAhead), symptom)
+	require.True(t, keeps(MaxAhead))
+	require.True(t, keeps(2*MaxAhead), symptom)
 }
