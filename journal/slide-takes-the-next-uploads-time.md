@@ -14,3 +14,5 @@ A stream with no sound has nothing to measure by, and is not changed.
 **Test.** `TestAnUploadOfOneSlideLeavesItsTimeToTheMotionAfterIt`, in `internal/ingest/segmenter`.
 
 **Cost.** Such a stream can have more short segments.
+
+This fix [spoilt uploads at a steady slow rate](slow-upload-repeats-pictures.md), and has been narrowed. With no sound, the motion after a slide is not bunched, but can follow a discontinuity.

@@ -60,6 +60,9 @@ Files of 2 and of 2.8 s were uploaded in real time for 40 s, and watched in Chro
 Late sound is still open. Every frame is listed, but a picture's sound is listed that much after it, so a player at its usual delay runs dry and jumps. Holding pictures for their sound would mean that 200 did not list the file.
 And a first file with no sound does not say which format a silence should have, so a discontinuity follows it. `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks` is marked as failing. A longer delay in the player was not tried.
 
+A later attempt guessed the format, and began such a stream with three frames of silence. The discontinuity went where the sound was 2 or 3 s late, but the silence then filled the time of the sound to come: 89 of 466 frames were lost, and 131 of 419.
+At 4 s, half were lost and there were two discontinuities. No design avoids the stall: a file's pictures are listed before the next file, which has their sound, is sent.
+
 ## Tests
 
 `TestUploadsWhoseSoundIsSecondsAheadOrLateKeepTheirTimes` and `TestAPauseBetweenUploadsWhoseSoundIsSentAheadMovesNoPicture`, in `internal/ingest/segmenter`. `TestUploadsWhoseSoundIsThreeSecondsAheadPlay`, in `internal/ingest`, decodes such uploads.

@@ -27,9 +27,14 @@ func files(inputs []input) (ends []int) {
 
 // upload adds a stream in files.
 func upload(t require.TestingT, inputs []input) *viewer {
-	v, from := &viewer{t: t}, 0
+	v := &viewer{t: t}
 	s := segmenter.New(joined(t, v.take))
 	s.Expect(true, true)
+	return v.upload(s, inputs)
+}
+
+func (v *viewer) upload(s *segmenter.Segmenter, inputs []input) *viewer {
+	t, from := v.t, 0
 	for _, end := range files(inputs) {
 		var u segmenter.Upload
 		for _, in := range inputs[from:end] {

@@ -105,7 +105,8 @@ func (s *Segmenter) pass(own *pacer) error {
 	p, step, pace := a.picture, at-own.last, own.pace()
 	known := len(own.steps) > 0 && a.shuffle == 0
 	delay := own.delay(p, step, known)
-	p.pts, p.dts, p.offset, own.ahead = (at + delay).stamp(), at.stamp(), own.offset, max(own.ahead-step, delay)
+	p.pts, p.dts, p.offset = (at + delay).stamp(), at.stamp(), own.offset
+	own.noteShown(step, delay)
 	p.afterHole = known && step > pace*3/2 || a.jumped
 	p.shaken = p.shaken || p.afterHole || known && step < pace/2
 	if own.last = at; step >= ms {

@@ -210,6 +210,10 @@ func (p *pacer) goesBack(strayed ticks) bool {
 
 // undercuts reports whether a step forward ends well before the pause that the pictures have announced, and not where the sound is.
 func (p *pacer) undercuts(sound *pacer) bool {
+	// Only the sound can tell such a step from a B-frame that is shown in the middle of the pause.
+	if !sound.begun || len(p.steps) == 0 || p.foretold() {
+		return false
+	}
 	return p.strayed() > jitter && p.at(0) < p.last+p.announced()-2*maxDelay*p.pace()-jitter && apart(p.at(0), sound.last) > pause
 }
 

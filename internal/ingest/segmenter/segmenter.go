@@ -68,6 +68,8 @@ type Segmenter struct {
 	horizon *mpegts.Time
 	// flushing says that frames are being listed without their wait for the other track.
 	flushing bool
+	// vouched is set while all is being listed though more may follow. It is how long the last picture is known to last.
+	vouched *ticks
 }
 
 type tracks struct {
@@ -149,6 +151,8 @@ func (s *Segmenter) Interrupt() error {
 	v := &s.video
 	sure := v.plan(v.last + 1)
 	if sure.shown >= v.top {
+		s.vouched = new(ticks)
+		defer func() { s.vouched = nil }()
 		return s.flushTimeline()
 	}
 	end := max(sure.shown+v.step(), s.start+ms)
@@ -165,6 +169,9 @@ func (s *Segmenter) drain() error {
 		if err := s.cutUpTo(end); err != nil {
 			return err
 		}
+		if s.video.unshown() == 0 && len(s.audio.frames) == 0 && s.clock.fileEnds {
+			break // The rest of a slow picture's time goes to the next file's segment.
+		}
 		if err := s.cut(max(end, s.start+ms), forever); err != nil {
 			return err
 		}
@@ -178,8 +185,8 @@ func (s *Segmenter) end() ticks {
 	v, end, heard := &s.video, s.start, s.audio.next-s.soundLead()
 	if v.unshown() > 0 {
 		end = max(end, v.end())
-		// A slow rate says little of when the next picture is shown, and the next file may have it at once.
-		if s.clock.fileEnds && s.audio.begun && v.step() > slack && end > heard+slack {
+		// A slow rate says little of when the next picture is shown, and it may come at once.
+		if s.vouched != nil && s.audio.begun && v.step() > *s.vouched+slack && end > heard+slack {
 			end = max(s.start, v.top+ms, heard)
 		}
 	}

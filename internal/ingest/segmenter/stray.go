@@ -28,6 +28,8 @@ type pacer struct {
 	offset, last ticks
 	// ahead is how long after that the last of the pictures that have passed is shown.
 	ahead ticks
+	// toShow has how long after it each of them is shown, of those that are still to be.
+	toShow []ticks
 	// least and most bound the delays from decoding to display that pictures have lately had.
 	least, most ticks
 	// steps has the latest intervals between pictures, or the length of the last sound.
@@ -103,6 +105,22 @@ func (p *pacer) announced() ticks {
 		return p.ahead
 	}
 	return 0
+}
+
+// foretold reports whether the first held picture is decoded when one that has passed is shown. Encoders with B-frames
+// take their decoding times from the display times of a few pictures before, so such a step is the stream's own.
+func (p *pacer) foretold() bool {
+	step := p.at(0) - p.last
+	return slices.ContainsFunc(p.toShow, func(t ticks) bool { return apart(t, step) <= ms })
+}
+
+// noteShown takes a picture that passes a step after the last, and is shown so long after that.
+func (p *pacer) noteShown(step, delay ticks) {
+	for i := range p.toShow {
+		p.toShow[i] -= step
+	}
+	p.toShow = slices.DeleteFunc(append(p.toShow[max(0, len(p.toShow)-maxWaiting):], delay), func(t ticks) bool { return t <= ms })
+	p.ahead = max(p.ahead-step, delay)
 }
 
 // message returns how many of the held frames came with the first.

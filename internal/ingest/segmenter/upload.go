@@ -79,6 +79,26 @@ func (u *Upload) Clock() (first, last mpegts.Time, step time.Duration) {
 	return first, last, lonePicture
 }
 
+// lastPicture returns how long the upload's last picture lasts, by how much more sound it has than the others take. A lag of the sound does not change that.
+func (u *Upload) lastPicture() (lasts ticks) {
+	var last *mpegts.Time
+	for _, f := range u.frames {
+		if f.codec == mpegts.AAC {
+			lasts += audioLength(f.frame.Data)
+			continue
+		}
+		if last != nil {
+			lasts -= ticks(f.frame.DTS.Sub(*last))
+		}
+		last = &f.frame.DTS
+	}
+	// Among slow B-frames, the sound is that of pictures that were shown before. Only a short wait is then taken on trust.
+	if last != nil && ticks(u.video.Sub(*last)) > slack {
+		return slack
+	}
+	return max(lasts, 0)
+}
+
 // lonePicture is how long an upload's only picture is taken to last.
 const lonePicture = time.Second
 
@@ -109,7 +129,7 @@ func (s *Segmenter) AddUpload(u *Upload, from int) error {
 	if err := s.AddUploadSoFar(u, from); err != nil {
 		return err
 	}
-	s.clock.fileEnds = true
-	defer func() { s.clock.fileEnds = false }()
+	s.clock.fileEnds, s.vouched = true, new(u.lastPicture())
+	defer func() { s.clock.fileEnds, s.vouched = false, nil }()
 	return s.Flush()
 }
