@@ -27,5 +27,18 @@
 
 Where the first try had a position, the group does know its age. I had it tell the gateway, which dated the retry by that, and the test below passed.
 But `TestGatewayThatIsCutOffSendsItsEncodersAway` then failed, every time. The first gateway had held the upload for 5.3 s, and the second gave it up as a gap at 5.7 s, where it had listed it before.
-[That hold is fixed now](cut-off-gateway-holds-upload.md), which leaves a retry about 3 s. The change was not tried again after that, and is left out. `TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline` is marked as failing.
+[That hold is fixed now](cut-off-gateway-holds-upload.md), which leaves a retry about 3 s.
+
+A second attempt gave the age in the answer to `Attribute`, which needs no new field. The test below passed, and so did the tests of uploads in `e2e`.
+Then a gateway was paused with an upload in hand, and the upload was sent to another, three times for each row, with the built-in engine:
+
+| Sent again after | Today | With its first deadline |
+|---|---|---|
+| 3.2 s | Listed whole at 3.6 s | Listed without some renditions |
+| 4 s | Listed whole at 4.1 s | 503 |
+| 5 s | Listed whole at 5.1 s | 503 |
+| 5.5 s | Listed whole at 5.6 s | 503 |
+
+Today's listings were all within the first try's 6 s. The change lost them, probably because the scheduler does not start what a segment of that age is unlikely to finish. That is worse than a late listing, so it is left out.
+A cure must give the scheduler a fresh segment and the group the old deadline, which changes how a stored `Start` replays. `TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline` is marked as failing.
 Where the first gateway never reached the group, no fix is possible.
