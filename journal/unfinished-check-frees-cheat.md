@@ -18,7 +18,7 @@ Filing them as accusations would have been one line. It would double the work of
 
 Both samples are random. Keeping the oldest, as for disputes, would let a cheat work honestly until its share was full.
 
-A doubt that a connected referee has no room for is still dropped after 30 s. Filing those would send a busy referee more than it can ever hear, and no worker can tell which it does hear. `TestADoubtOutlastsABusyReferee` shows the drop, and is marked as a known bug.
+That left [the doubts that a connected referee had no room for](busy-referee-drops-doubts.md).
 
 **Tests.** `TestAnOutputWhoseCheckDidNotFinishOutlastsItsGateway` in `e2e`, `TestADoubtIsFiledOnlyIfNoRefereeIsThereToHearIt` in `internal/gateway/scheduler`, and `internal/ledger/docket/doubts_test.go`.
 

@@ -5,16 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestADoubtOutlastsABusyReferee(t *testing.T) {
-	const symptom = "the doubt was neither judged nor filed"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	outlasts := func(busy time.Duration) bool {
+	for busy, want := range map[time.Duration]struct{ heard, filed int }{disputeFor / 2: {heard: 1}, 2 * disputeFor: {filed: 1}} {
 		w, docket := alone(t), new(countingDocket)
 		referee := w.fleet[1]
 		o := w.whole(0, func(o *outcome) { o.Docket = docket })
@@ -25,8 +19,30 @@ func TestADoubtOutlastsABusyReferee(t *testing.T) {
 		w.run(busy)
 		referee.heldByOthers, referee.history = 0, nil
 		w.run(disputeFor)
-		return len(referee.history) > 0 || docket.doubted > 0
+		require.Len(t, referee.history, want.heard, busy)
+		require.Equal(t, countingDocket{doubted: want.filed}, *docket, busy)
+		require.Zero(t, w.disputes)
 	}
-	require.True(t, outlasts(disputeFor/2))
-	require.True(t, outlasts(2*disputeFor), symptom)
+}
+
+func TestDoubtsThatAreTooManyToHoldOutlastABusyReferee(t *testing.T) {
+	const extra = 10
+	w, docket := alone(t), new(countingDocket)
+	referee := w.fleet[1]
+	var all []*outcome
+	for range maxDisputes/2 + extra {
+		o := w.whole(0, func(o *outcome) { o.Docket = docket })
+		w.until(t, func() bool { return o.done })
+		all = append(all, o)
+	}
+	referee.heldByOthers = referee.capacity
+	w.run(segmentTime)
+	for _, o := range all {
+		out := o.jobs[3].accepted
+		out.recalledAt = w.now // None is too old.
+		w.doubt(out)
+	}
+	w.run(segmentTime)
+	require.Equal(t, maxDisputes/2, w.disputes)
+	require.Equal(t, countingDocket{doubted: extra}, *docket)
 }

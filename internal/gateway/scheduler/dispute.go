@@ -18,7 +18,7 @@ const (
 type Docket interface {
 	// Accuse takes an output that has failed a check, the maker of one that differs if there is any, and the other renditions of its attempt.
 	Accuse(out *Output, rival proof.Key, beside []proof.Profile)
-	// Doubt takes one that nothing speaks against, and that no referee is there to judge.
+	// Doubt takes one that nothing speaks against, and that no referee has judged here.
 	Doubt(out *Output, beside []proof.Profile)
 	// Rule ends its dispute. Unless it is cleared, it stays one that has failed.
 	Rule(out *Output, cleared bool)
@@ -100,9 +100,9 @@ func (s *Scheduler) accuse(t *task) {
 	}
 }
 
-// fileDoubt keeps a doubt from ending with a referee's absence. One that is only busy hears what it has time for.
-func (s *Scheduler) fileDoubt(t *task) {
-	if j := t.job; t.doubted && !t.accused && !t.filed && t.seg.Docket != nil && (!s.hasReferee(j.engine) || j.mistrials > 0) {
+// fileDoubt leaves a doubt to the docket, which has every accusation already.
+func (t *task) fileDoubt() {
+	if t.doubted && !t.accused && !t.filed && t.seg.Docket != nil {
 		t.filed = true
 		t.seg.Docket.Doubt(t.output, t.beside())
 	}
@@ -200,14 +200,18 @@ func (s *Scheduler) distrust(w *Worker) {
 }
 
 // dropStaleEvidence lets go of a finished segment's disputes that no referee has taken. Mere doubts go first.
+// A doubt is filed only then, or once no referee seems able to hear it, since most are heard here and filing costs every ledger node a write.
 func (s *Scheduler) dropStaleEvidence(seg *Segment) {
 	if seg.stage < done {
 		return
 	}
 	for _, j := range seg.allJobs {
 		for _, t := range j.tasks {
-			s.fileDoubt(t)
-			if min(seg.age(s.now), s.now.Sub(t.recalledAt)) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
+			stale := min(seg.age(s.now), s.now.Sub(t.recalledAt)) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2
+			if stale || t.doubted && (!s.hasReferee(j.engine) || j.mistrials > 0) {
+				t.fileDoubt()
+			}
+			if stale {
 				s.acquit(t)
 			}
 		}
