@@ -14,8 +14,32 @@ A random sample would cover that too. It was not chosen, because it lets a flood
 Dropping open disputes had two consequences. A gateway would have held a worker accused for a day over a dispute that the nodes took and then dropped; it now counts its own as open only while a node lists it, after the first minute.
 And a full node drops a ruling first, perhaps before a slow peer has copied it. So whoever has a ruling files it again when a node lists the dispute as open.
 
-What is left: two workers that fill their share against each other, and then swap parts. Only the first is convicted. They cannot choose each other as checkers. `TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard` shows that the second's dispute is not kept, and is marked as a known bug.
-
 **Tests.** Those of `internal/ledger/docket/share_test.go`, from `TestOneCheatsDisputesDoNotCrowdOutAnothers` on.
 
 **Cost.** A dispute has one more field, of 32 bytes; older files have none, and count as one rival. A full node goes through its 4,096 records for each new dispute. Bytes whose dispute was crowded out are not barred at other gateways, but their maker is still accused there, so all of its work is checked.
+
+## Two workers that swap parts (open)
+
+With no referee, one worker cheats and another checks it until their share is full. Then the second cheats, and is checked by the first. That dispute is not kept, so only the first is convicted.
+The wrong bytes are not listed. The second stays accused, so it is caught if it differs from anybody else, or cheats again once a referee is back. The two cannot choose each other as checkers.
+`TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard` shows the loss, and is marked as a known bug.
+
+Other rules for what a pair keeps were tried, with room for 100 of its 1,000 differences. The table has how often, in 20 runs, the second worker's one offence was kept.
+
+| A pair keeps | It came first | In the middle | Last |
+|---|---|---|---|
+| Its oldest, as now | 20 | 0 | 0 |
+| Its newest | 0 | 0 | 20 |
+| Both ends | 20 | 0 | 20 |
+| A secret sample | 2 | 1 | 4 |
+
+Keeping the newest makes the marked test pass, and only moves the loss. Each further dispute would also cost every node a write. It was not taken.
+
+No rule can do better. Each difference is two signed outputs, and only a referee's run tells which is wrong. So a node acts the same wherever the offence lies. Once a pair has more differences than fit, one is dropped, and that one may be the offence.
+The only other way is to have no more differences than fit:
+
+| Idea | Why not |
+|---|---|
+| Give no work to a worker whose share is full | The honest checker's share is as full as the cheat's, so one cheat could put its checkers out of work |
+| Never pair the two again | With two operators nothing is then listed, though both do right. With many, a worker's share is less than one dispute for each rival, and the loss is back |
+| Have a third worker say which to keep | It is bought for each difference, and a colluder can outvote the honest party |
