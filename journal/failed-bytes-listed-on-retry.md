@@ -20,6 +20,10 @@ The output's hash is the key, not the source's: it needs no new field in a playl
 
 `TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast` in `e2e`, which sends the source again as a publisher, in a new broadcast.
 
+`TestFailedBytesAreNotListedWhenThePublisherSendsTheirSourceAgain` and `TestFailedBytesAreNotListedUnderANewNumbering`, also in `e2e`, send it at the publisher's next position and as an upload under another number, each at the same gateway and at another.
+Two colluders make it again, so a refusal would not pass. On 21d8135 all four list the very bytes that had failed.
+A fifth case, an upload whose file a publisher then sends, was wrong and was dropped: its outputs are other bytes, which have failed no check.
+
 ## Cost
 
 One lookup for each rendition that is listed.
