@@ -15,6 +15,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -196,6 +197,34 @@ func TestARestoredLedgerWhoseClockIsBehindIsNotTakenForUndone(t *testing.T) {
 	want := confirmed(t, s.m, true)
 	s.recover(backup)
 	require.Equal(t, want, confirmed(t, s.m, true))
+}
+
+// The lost ledger's last log is not at hand for the first restore, and is for the second.
+func TestARestoreIsNotTakenForUndoneThoughTheLostLedgersClockWasAhead(t *testing.T) {
+	const symptom = "the redo passed over what the restored ledger had confirmed"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	recovers := func(ahead time.Duration, withOldLogs bool) bool {
+		s := newSaga(t)
+		backup, old := s.m.Snapshot(), s.files
+		s.unixMs += ahead.Milliseconds()
+		s.createChannel("lost", "first")
+		s.unixMs -= ahead.Milliseconds()
+		s.newDisks(t)
+		s.recover(backup)
+		s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "acme", Deposit: 700})
+		want := confirmed(t, s.m, true)
+		s.restore(backup)
+		if !withOldLogs {
+			old = nil
+		}
+		require.Empty(t, s.redoSome(s.plan(slices.Concat(old, s.files)...).Changes...).Refusals)
+		return confirmed(t, s.m, true) == want
+	}
+	require.True(t, recovers(0, true))
+	require.True(t, recovers(time.Hour, false))
+	require.True(t, recovers(time.Hour, true), symptom)
 }
 
 func TestAnAccountThatIsEmptyOnlyInTheBackupIsNotDeleted(t *testing.T) {
