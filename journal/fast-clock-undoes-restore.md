@@ -11,7 +11,8 @@ It takes all of these:
 3. Before the restored ledger has logged anything that is dated as late, it is restored too, from a backup older than the first restore.
 4. That `redo` is given the log that was missing.
 
-`redo` then follows the first ledger, and passes over what the restored one confirmed: in the test, a funding. It lists each such change as `Forked`, and offers `--reopen`. Leaving that log out gives the right state.
+`redo` then follows the first ledger, and passes over what the restored one confirmed: in the test, a funding. It lists each such change as `Forked`, and `--reopen` makes them.
+Leaving that log out from the start gives the right state. Restoring again without it does not, since the first `redo` has written its change to the new logs.
 If the first `redo` had every change, a fast clock does no harm.
 
 ## The cause

@@ -5,9 +5,10 @@ Found by a model's reading of [the fix for a hung change log](second-disk-stops-
 ## How it showed
 
 The syncs of a lone ledger node's change log were hung, and its money log was filled with large commands. It saved no snapshot of that group. After 200 MiB a segment was still listed.
-At 267 MiB the node refused every command as overloaded, and the next segment was a gap. How long ordinary load takes to log that much was not measured.
+At 267 MiB the node refused every command as overloaded, and the next segment was a gap. It listed again once the disk answered. With a sound disk, 300 MiB did no harm.
+How long ordinary load takes to log that much was not measured.
 
-With three nodes and one hung disk, the others go on. It stops a network only if the disks of a majority hang, as when they share a server. It costs time, and nothing that was confirmed.
+From reading, with three nodes and one hung disk, the others go on. It stops a network only if the disks of a majority hang, as when they share a server. It costs time, and nothing that was confirmed.
 
 ## The cause
 
