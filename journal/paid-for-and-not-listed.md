@@ -27,7 +27,7 @@ In the second, P2 forbids the listing, and P8 says that the worker is paid. So t
 That argument covers only a trouble's onset. The gateway had no memory of its losses, so it went on buying for as long as the trouble lasted.
 
 **Fix.** The scheduler has a circuit breaker for each channel, in `breaker.go`. A segment is bought when its trailer leaves, and lost if it is not listed 6 s after its end. A loss trips its channel's breaker if the channel has had no listing since that purchase.
-The channel then buys one new segment at a time. After a lost probe it waits at random, the longer the more of its account's channels have tripped. Its own listing closes its breaker, and ends the wait of as many others as the gateway has had listings in a row. No rule looks at how long a listing took.
+The channel then buys one new segment at a time. After a lost probe it waits at random, the longer the more of its account's channels have tripped [and are still on air](rest-outlasts-its-sharers.md). Its own listing closes its breaker, and ends the wait of as many others as the gateway has had listings in a row. No rule looks at how long a listing took.
 
 **A stricter breaker was built first, and taken out.** It bound the whole gateway. Each purchase needed a recent listing that took under half of the time left, and so did the queue of open purchases. Quick listings lent that evidence to other channels.
 It cut the loss far more, as the table shows. But a model-run test of it found two healthy networks that it kept off air. With listings of 2 to 3 s, one pause of the ledger left 900 of 1,056 segments held back, since no listing was quick enough to lend anything.

@@ -20,6 +20,9 @@ type record struct {
 	// The last that was lost had been bought at lostFrom, by account. A probe is a segment that begins to come from probeAt on.
 	lostFrom, probeAt time.Time
 	account           string
+	// Its rest began at restFrom, and lasts restEach for each tripped channel of the account that is on air.
+	restFrom time.Time
+	restEach time.Duration
 }
 
 type breaker struct {
@@ -99,14 +102,34 @@ func (s *Scheduler) noteGap(seg *Segment) {
 		return
 	}
 	// Each channel takes its own turn, so none whose source is at fault can keep another from probing.
-	sharing := 0
-	for _, o := range s.channels {
-		if o.account == c.account && o.tripped() && s.now.Before(o.onAirUntil) {
-			sharing++
+	c.restFrom, c.restEach = s.now, time.Duration(s.dice.Float64()*2*float64(probeEvery))
+	c.probeAt = c.restEnd(s.trippedOnAir())
+	s.resting = append(slices.DeleteFunc(s.resting, func(o *channel) bool { return o == c || s.now.After(o.probeAt) }), c)
+}
+
+// trippedOnAir counts, for each account, the channels that share its probes.
+func (s *Scheduler) trippedOnAir() map[string]int {
+	sharing := map[string]int{}
+	for _, c := range s.channels {
+		if c.tripped() && s.now.Before(c.onAirUntil) {
+			sharing[c.account]++
 		}
 	}
-	c.probeAt = s.now.Add(time.Duration(s.dice.Float64() * float64(sharing) * 2 * float64(probeEvery)))
-	s.resting = append(slices.DeleteFunc(s.resting, func(o *channel) bool { return o == c || s.now.After(o.probeAt) }), c)
+	return sharing
+}
+
+func (r *record) restEnd(sharing map[string]int) time.Time {
+	return r.restFrom.Add(r.restEach * time.Duration(sharing[r.account]))
+}
+
+// shortenRests gives the turns of channels that have left to those that stay.
+func (s *Scheduler) shortenRests() {
+	sharing := s.trippedOnAir()
+	for _, c := range s.resting {
+		if end := later(c.restEnd(sharing), s.now); end.Before(c.probeAt) && s.now.Before(c.onAirUntil) {
+			c.probeAt = end
+		}
+	}
 }
 
 // watchPurchases does not wait to be told of a gap, since the ledger may be the trouble.

@@ -214,3 +214,17 @@ func TestSenderThatIsAlwaysLateComesBackAfterALastingTrouble(t *testing.T) {
 	w.run(gapAfter)
 	require.Equal(t, len(all), listedWhole(all))
 }
+
+func TestChannelsThatStayThroughATroubleDoNotWaitForThoseThatLeft(t *testing.T) {
+	t.Parallel()
+	const stay = 2
+	w := warm(t, 100)
+	l := withLedger(w)
+	l.each = time.Hour
+	w.offer(200, 30*time.Second, w.stream)
+	w.offer(stay, 2*gapAfter, w.stream)
+	l.each = 0
+	w.offer(stay, stay*2*probeEvery+2*gapAfter, w.stream)
+	all := w.load(stay, 20*time.Second)
+	require.Equal(t, len(all), listedWhole(all))
+}

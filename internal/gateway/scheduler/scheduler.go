@@ -213,6 +213,7 @@ func (s *Scheduler) sweep() {
 	s.payDebts(false)
 	s.coverDebts()
 	s.findUsualCapacity()
+	s.shortenRests()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()
