@@ -160,12 +160,14 @@ export class Session {
       this.#tick();
     });
     hls.on(Events.ERROR, (_, error) => this.#failed(error));
+    let ranOut = false;
     const notePause = () => {
+      ranOut = video.paused && video.ended;
       this.#paused = video.paused && !video.ended && !video.error;
     };
     for (const event of ["play", "pause"]) video.addEventListener(event, notePause, until);
-    // One who goes back from the end stays paused.
-    video.addEventListener("seeking", () => video.played.length > 0 && notePause(), until);
+    // One who goes back from the end stays paused. Any other seek may be hls.js's, before the video has begun.
+    video.addEventListener("seeking", () => ranOut && notePause(), until);
     // A browser pauses a muted video that started by itself while it is out of sight, unless it is asked to play.
     video.addEventListener("playing", () => video.paused || this.#play(), until);
     for (const event of ["playing", "waiting", "pause", "ended"]) {
