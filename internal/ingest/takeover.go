@@ -63,13 +63,14 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	if err == nil {
 		err = b.goOnAir(Start{Unread: unread, First: &c})
 	}
+	b.heldSince(now, c)
 	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart); {
 	case err == nil:
 		return b.launch(c, now.At)
 	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
 		b.gathered = &c
 	case notYet:
-		b.backlog.end(now, length)
+		b.backlog.end(b.server.present(), length)
 		if errors.Is(err, playlist.ErrStale) {
 			err = errStaleStart
 		}
@@ -83,7 +84,7 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	return b.startRefused
 }
 
-var errStaleStart = errors.New("a first segment lay unread while this process was paused, and so started no broadcast")
+var errStaleStart = errors.New("a first segment lay unread while this process was paused or waited for the ledger, and so started no broadcast")
 
 func flawOf(cutter *segmenter.Segmenter) error {
 	if cutter.Undecodable() != nil {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -40,16 +41,18 @@ func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.
 
 func (s *Server) awakeSince(a Arrival) time.Duration { return time.Since(a.At) - s.Unread(a) }
 
-// A backlog is how far a stream is read behind its arrival. Only the process's own sleep adds to it, so what a sender has held up is new when it comes.
+// A backlog is how far a stream is read behind its arrival. Only the process's own sleep and the wait for a start add to it, so what a sender has held up is new when it comes.
 type backlog struct {
 	// cut is when the last segment was, and behind how long that had lain unread.
 	cut    Arrival
 	behind time.Duration
+	// held is how long the next has lain unread because its broadcast was starting.
+	held time.Duration
 }
 
 // unread returns how long ago a segment of this length, which ends with what has just been read, was all there.
 func (l *backlog) unread(now Arrival, length time.Duration) time.Duration {
-	took, slept := now.At.Sub(l.cut.At), now.slept-l.cut.slept
+	took, slept := now.At.Sub(l.cut.At), now.slept-l.cut.slept+l.held
 	carried := l.behind
 	if inRealTime(took-slept, max(length, time.Second)) {
 		carried = 0 // It was waited for, so nothing older was left.
@@ -58,13 +61,24 @@ func (l *backlog) unread(now Arrival, length time.Duration) time.Duration {
 }
 
 func (l *backlog) end(now Arrival, length time.Duration) time.Duration {
-	l.cut, l.behind = now, l.unread(now, length)
+	l.cut, l.behind, l.held = now, l.unread(now, length), 0
 	return l.behind
 }
 
-const causeUnread = "this gateway was paused or short of CPU, and read it too late; the encoder is not at fault"
+// heldSince notes that nothing has been read since a chunk was cut. The rest of its segment had yet to come. A pipe's writer just waits.
+func (b *Broadcast) heldSince(cut Arrival, c segmenter.Chunk) {
+	held := b.server.awakeSince(cut)
+	if !c.Last {
+		held -= time.Duration(c.Header.NominalMs-min(c.Ms, c.Header.NominalMs)) * time.Millisecond
+	}
+	if b.request.Protocol != ProtocolPipe {
+		b.backlog.held += max(held, 0)
+	}
+}
 
-// blame corrects the cause of a gap that the process's own sleep has made.
+const causeUnread = "this gateway was paused or short of CPU, or was waiting to start the broadcast, and read it too late; the encoder is not at fault"
+
+// blame corrects the cause of a gap that lying unread has made.
 func (f *Flight) blame() {
 	if f.Result.Gap && f.unread > playlist.Deadline/2 {
 		f.Result.Cause = causeUnread

@@ -74,3 +74,32 @@ func TestAStreamThatLayUnreadStartsNothing(t *testing.T) {
 		assert.Zero(t, p.current.Number)
 	})
 }
+
+func TestASegmentIsDatedByItsArrivalThoughItsBroadcastWasSlowToStart(t *testing.T) {
+	for _, wait := range []time.Duration{0, time.Second, 3 * time.Second, 15 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			p, _ := watched()
+			p.startTakes = wait
+			b, err := ingest.NewServer(p).Begin(t.Context(), ingest.Request{StreamKey: key, Protocol: ingest.ProtocolSRT})
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+			stream, pieces, end := holdUp(piece(0, 30_000), 0, 0), make(chan []byte), ingest.ErrFinished
+			go func() {
+				defer close(pieces)
+				for stream.Len() > 0 {
+					packet := make([]byte, mpegts.PacketBytes)
+					_, _ = stream.Read(packet)
+					pieces <- packet
+				}
+			}()
+			b.Feed(func() error { return b.ReadTS(nil, pieces, &end) })
+			require.NoError(t, b.Finish())
+			assert.Equal(t, 900, p.frames())
+			sent := stream.began
+			for _, s := range p.listed() {
+				sent = sent.Add(time.Duration(s.Source.DurationMs) * time.Millisecond)
+				assert.WithinDuration(t, sent, s.Ingested, 200*time.Millisecond, "after a wait of %s", wait)
+			}
+		})
+	}
+}
