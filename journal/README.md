@@ -232,6 +232,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [bought-twice-after-a-reset](bought-twice-after-a-reset.md) | A segment that was sent again to the same gateway was paid for nearly twice |
 | [broadcast-numbers-after-restore](broadcast-numbers-after-restore.md) | A restore gave a publisher's broadcast number to another encoder |
 | [burst-takes-channel](burst-takes-channel.md) | A stream over its cap took the channel, or escaped the cap |
+| [busy-referee-drops-doubts](busy-referee-drops-doubts.md) | An unfinished check was forgotten while the referee was busy |
 | [cache-503-without-cors](cache-503-without-cors.md) | A cached 503 lost its headers |
 | [cache-key-poisoning](cache-key-poisoning.md) | One client's odd URL was served to every viewer |
 | [cancel-unread-behind-trailer](cancel-unread-behind-trailer.md) | A starved worker finished jobs that had long been cancelled |
@@ -275,6 +276,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [failed-bytes-listed-on-retry](failed-bytes-listed-on-retry.md) | A gateway listed the bytes that it had seen fail, when they were sent again |
 | [failed-write-stack-trace](failed-write-stack-trace.md) | Some failed writes ended a ledger node with a stack trace |
 | [fast-clock-not-told](fast-clock-not-told.md) | "An RTMP encoder is not told that its clock is too fast" did not repeat |
+| [fast-clock-undoes-restore](fast-clock-undoes-restore.md) | A lost ledger's fast clock makes a redo take a restore for undone (open) |
 | [fetches-fail-in-a-starved-restart](fetches-fail-in-a-starved-restart.md) | Listed segments got 503 while starved gateways restarted |
 | [finding-lost-in-restart](finding-lost-in-restart.md) | A referee's finding was lost if the nodes restarted during a ledger outage |
 | [first-refusal-has-no-metric](first-refusal-has-no-metric.md) | A fresh gateway had no metric for refusals |
@@ -284,6 +286,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [frozen-peer-keeps-room](frozen-peer-keeps-room.md) | A gateway that froze in the middle of a copy kept room at its peer |
 | [full-disk-drops-change-lines](full-disk-drops-change-lines.md) | A full disk dropped lines of the change log |
 | [full-docket-frees-second-cheat](full-docket-frees-second-cheat.md) | One cheat filled the docket, and the next went free |
+| [fuller-log-mixes-deposit-and-reserve](fuller-log-mixes-deposit-and-reserve.md) | A redo with a fuller log leaves deposit in the reserve |
 | [funds-event-twice](funds-event-twice.md) | `funds.empty` came twice within seconds |
 | [gap-listed-later](gap-listed-later.md) | An upload that became a gap was listed behind it |
 | [gap-without-event](gap-without-event.md) | Gaps made no event, and other events died with a gateway |
@@ -300,6 +303,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [https-port-memory](https-port-memory.md) | Unfinished handshakes took a gateway past its memory |
 | [https-upload-sent-to-http](https-upload-sent-to-http.md) | An upload by HTTPS was redirected to plain HTTP |
 | [hung-change-log-blocks-stop](hung-change-log-blocks-stop.md) | A hung change log kept a node from stopping |
+| [hung-change-log-holds-snapshots](hung-change-log-holds-snapshots.md) | A hung change log holds up the money group's snapshots (open) |
 | [hung-follower-fires-no-alert](hung-follower-fires-no-alert.md) | A follower with a hung disk fired no alert |
 | [idle-fleet-refuses-for-good](idle-fleet-refuses-for-good.md) | One grainy source made an idle fleet refuse plain ones for good |
 | [idle-worker-closes-admission](idle-worker-closes-admission.md) | Idle workers that overstated their capacity closed admission |
@@ -339,6 +343,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [old-disk-of-grown-ledger](old-disk-of-grown-ledger.md) | A ledger that was grown from one node split on an old disk |
 | [old-key-fences-new-encoder](old-key-fences-new-encoder.md) | An encoder with a rotated key threw the new one off |
 | [old-name-escapes-limits](old-name-escapes-limits.md) | A deleted name escaped staff's limits |
+| [old-token-reaches-new-account](old-token-reaches-new-account.md) | A forgotten account's token reached the next account of that name |
 | [older-backup-revives-what-release-closed](older-backup-revives-what-release-closed.md) | A second restore redid what the first release had closed |
 | [one-address-takes-handshakes](one-address-takes-handshakes.md) | One address could take every HTTPS handshake |
 | [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
@@ -363,6 +368,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [player-false-sentences](player-false-sentences.md) | The player's false sentences |
 | [player-keeps-removed-quality](player-keeps-removed-quality.md) | The player froze when its chosen quality left the ladder |
 | [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
+| [player-pauses-itself](player-pauses-itself.md) | The player paused itself for good |
 | [player-replays-after-outage](player-replays-after-outage.md) | The player played old video again after an outage of the ledger |
 | [player-shows-old-proof](player-shows-old-proof.md) | The player showed one segment's proof while it played others |
 | [player-silent-on-a-slow-link](player-silent-on-a-slow-link.md) | The player did not say that the connection was too slow |
@@ -400,13 +406,16 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [remove-loses-conviction-evidence](remove-loses-conviction-evidence.md) | Replacing ledger nodes over a slow link lost the evidence of convictions |
 | [remove-while-disputes-copy](remove-while-disputes-copy.md) | A node could be removed while another was copying its disputes |
 | [removed-segment-lost-with-gateway](removed-segment-lost-with-gateway.md) | A segment that had left the playlist died with one gateway |
+| [reopen-takes-withdrawal-twice](reopen-takes-withdrawal-twice.md) | `redo --reopen` took one withdrawal twice |
 | [repaired-copy-out-of-reach](repaired-copy-out-of-reach.md) | A repaired copy could land where no fetch looked |
 | [replace-all-ledger-nodes](replace-all-ledger-nodes.md) | Moving every ledger node took the network down |
 | [replaced-is-last-word](replaced-is-last-word.md) | A channel went off air with `replaced` as its last event |
 | [replaced-node-takes-change-log](replaced-node-takes-change-log.md) | The guide to replacing a node threw its change log away |
 | [replicas-number-notices-differently](replicas-number-notices-differently.md) | Replicas numbered one moment's notices differently |
 | [reserve-pays-for-segments](reserve-pays-for-segments.md) | The reserve paid for new segments |
+| [rest-outlasts-its-sharers](rest-outlasts-its-sharers.md) | A channel's rest outlasted the channels that it made room for |
 | [restart-skips-segments](restart-skips-segments.md) | A broadcast that started again skipped segments |
+| [restarted-film-taken-for-retries](restarted-film-taken-for-retries.md) | A film that was replaced early is taken for retries when it is sent again |
 | [restore-forfeits-overturned-bond](restore-forfeits-overturned-bond.md) | A restored ledger forfeited a bond that staff had given back |
 | [restore-forgets-bans](restore-forgets-bans.md) | A restore let a convicted cheat back in |
 | [restore-reverts-engines-and-caps](restore-reverts-engines-and-caps.md) | A restore put back engines, caps and settings in silence |
@@ -432,10 +441,13 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [sick-referee-makes-gaps](sick-referee-makes-gaps.md) | A referee whose engine failed turned good segments into gaps |
 | [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
 | [silent-referee-loses-checked-rendition](silent-referee-loses-checked-rendition.md) | A rendition that two operators had made was paid for and left out |
+| [silent-slides-never-play](silent-slides-never-play.md) | Silent video with one picture in a segment does not play |
 | [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
 | [slide-takes-the-next-uploads-time](slide-takes-the-next-uploads-time.md) | An upload's last slide took the time of the motion after it |
+| [slides-taken-for-jumps](slides-taken-for-jumps.md) | Slow video with B-frames was taken for a jump of the clock |
 | [slow-evidence-blocks-filings](slow-evidence-blocks-filings.md) | Evidence that was slow to upload blocked every later dispute |
 | [slow-upload-makes-gaps](slow-upload-makes-gaps.md) | One slow upload turned the backlog behind it into gaps |
+| [slow-upload-repeats-pictures](slow-upload-repeats-pictures.md) | An upload of one picture a second was cut in the wrong place |
 | [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convicted nobody |
 | [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
 | [sound-takes-back-its-hole](sound-takes-back-its-hole.md) | Sound that took back its own hole was lost past the next keyframe |
@@ -449,7 +461,10 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [stale-srt](stale-srt.md) | A woken gateway started a broadcast from a dead SRT connection |
 | [stale-uploads](stale-uploads.md) | A woken gateway listed old uploads after new ones |
 | [stale-uploads-reopen](stale-uploads-reopen.md) | A woken gateway listed uploads a second time |
+| [stall-before-each-slide](stall-before-each-slide.md) | Slides with sound got a discontinuity each, by RTMP |
 | [stalled-log-stops-network](stalled-log-stops-network.md) | A leader whose log was not read stopped the network |
+| [start-in-outage-lists-late](start-in-outage-lists-late.md) | A stream whose start waited for the ledger was listed up to 12 s late |
+| [starved-link-looks-silent](starved-link-looks-silent.md) | A starved link is taken for a silent sender |
 | [statement-after-redo](statement-after-redo.md) | After a redo, an operator's statement calls its prizes luck |
 | [statement-under-the-wrong-day](statement-under-the-wrong-day.md) | A leader's wrong clock filed operators' pay under the wrong day |
 | [status-says-earned-0](status-says-earned-0.md) | Without the ledger, `worker status` said that it had earned 0 |
@@ -506,3 +521,5 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [whose-upload](whose-upload.md) | Whose an upload is |
 | [win-paid-twice](win-paid-twice.md) | A win was paid out twice |
 | [workers-decline-after-outage](workers-decline-after-outage.md) | After a ledger outage, workers declined good tickets |
+| [wrapped-numbers-restart](wrapped-numbers-restart.md) | An uploader whose numbers wrap is replaced by itself |
+| [wrong-clock-at-restore](wrong-clock-at-restore.md) | One wrong clock at a restore makes a later restore drop changes |
