@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
@@ -33,8 +36,11 @@ const (
 	sweepInterval           = time.Minute
 	// A node looks this often for evidence that it lacks. It asks its peers again after twice as long each time, up to longestCopyPause.
 	copyEvery, longestCopyPause = 250 * time.Millisecond, time.Hour
-	probeTimeout                = 3 * time.Second
+	// A peer has probeTimeout to answer at all, and readTimeout to read evidence from its disk.
+	probeTimeout, readTimeout = 3 * time.Second, 10 * time.Second
 )
+
+var errSilent = errors.New("the peer does not answer")
 
 // An evidenceFolder has a file for each part of a conviction's evidence, named ID.PART.v1, which is an encoded pb.Evidence.
 type evidenceFolder struct {
@@ -194,18 +200,13 @@ func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses [
 		if whole {
 			return false
 		}
-		// A peer that is cut off must not be given the time that a slow link needs.
-		probe, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		if _, err := peers.Node(address).GetEvidence(probe, &pb.GetEvidenceRequest{}); connect.CodeOf(err) != connect.CodeNotFound {
-			return true
-		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		evidence, err := peers.Node(address).GetEvidence(ctx, &pb.GetEvidenceRequest{Conviction: c.Id, Except: kept})
-		if err == nil {
+		evidence, err := fetchEvidence(ctx, peers.Node(address), &pb.GetEvidenceRequest{Conviction: c.Id, Except: kept}, timeout)
+		switch {
+		case err == nil:
 			_, err = s.KeepEvidence(ctx, evidence)
-		} else if connect.CodeOf(err) != connect.CodeNotFound {
+		case errors.Is(err, errSilent):
+			return true
+		case connect.CodeOf(err) != connect.CodeNotFound:
 			broke = true
 		}
 		if err != nil {
@@ -215,6 +216,27 @@ func (s *service) copyOne(ctx context.Context, peers *client.Client, addresses [
 	})
 	_, whole := s.evidence.kept(c.Id)
 	return answering, broke && !whole
+}
+
+// fetchEvidence gives the time that a slow link needs only to an answer that has begun, which it does once the peer has read all of it.
+// So a peer that is cut off, or whose disk hangs, soon fails with errSilent.
+func fetchEvidence(ctx context.Context, peer api.LedgerServiceClient, r *pb.GetEvidenceRequest, timeout time.Duration) (*pb.Evidence, error) {
+	probe, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if _, err := peer.GetEvidence(probe, &pb.GetEvidenceRequest{}); connect.CodeOf(err) != connect.CodeNotFound {
+		return nil, errSilent
+	}
+	ctx, cancel = context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	reading := time.AfterFunc(readTimeout, func() { giveUp(errSilent) })
+	defer reading.Stop()
+	evidence, err := peer.GetEvidence(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { reading.Stop() }}), r)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return evidence, nil
 }
 
 // kept names the parts that have a file.

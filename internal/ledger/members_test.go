@@ -72,11 +72,12 @@ func (n *network) behindRelay() (reset func()) {
 
 // hang makes the reads of a file hang, until they are freed.
 func (n *network) hang(file string) (free func()) {
-	aside := filepath.Join(n.TempDir(), "aside")
+	aside, fifo := filepath.Join(n.TempDir(), "aside"), filepath.Join(n.TempDir(), "fifo")
 	data := must(os.ReadFile(file))
-	require.NoError(n, os.Rename(file, aside))
-	require.NoError(n, syscall.Mkfifo(file, 0o600))
-	pipe := must(os.OpenFile(file, os.O_RDWR, 0))
+	require.NoError(n, os.Link(file, aside))
+	require.NoError(n, syscall.Mkfifo(fifo, 0o600))
+	pipe := must(os.OpenFile(fifo, os.O_RDWR, 0))
+	require.NoError(n, os.Rename(fifo, file)) // A node that missed the file for a moment would copy it again.
 	n.Cleanup(func() { pipe.Close() })
 	return func() {
 		require.NoError(n, os.Rename(aside, file))
@@ -152,4 +153,19 @@ func TestMembersChangeOnlyOnceTheEvidenceOfConvictionsIsCopied(t *testing.T) {
 	n.replaceSlowly("*/evidence/*.source.v1", reset, func(added raft.Member) {
 		require.Equal(t, "source", string(must(n.admin.Node(added.Address).GetEvidence(n.ctx, &pb.GetEvidenceRequest{Conviction: c.Id})).Source))
 	})
+}
+
+func TestAnEmptyNodeServesThoughAPeersDiskHangs(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	hung, emptied := n.members[0], n.members[2]
+	c, evidence := n.convictOf(1, []byte("source")) // No node has the worker's output, so every peer is asked.
+	for _, m := range n.members {
+		n.until(func() bool { return second(n.referee.Node(m.Address).KeepEvidence(n.ctx, evidence)) == nil })
+	}
+	n.stops[emptied.Name]()
+	require.NoError(t, os.RemoveAll(n.path(emptied.Name)))
+	n.hang(must(filepath.Glob(n.path(hung.Name + "/evidence/*.source.v1")))[0])
+	n.start(emptied)
+	require.Equal(t, "source", string(must(n.admin.Node(emptied.Address).GetEvidence(n.ctx, &pb.GetEvidenceRequest{Conviction: c.Id})).Source))
 }
