@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -33,12 +34,25 @@ func (h *snapshotHead) Fields(c *canon.Codec) {
 
 func (l *links) sendSnapshot(ctx context.Context, address string, p *core.Packet) {
 	defer l.node.event(func(c *core.Core) { c.SnapshotSent(p) })
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The receiver would discard it, and meanwhile it takes the link from the next leader's.
+	l.running.Go(func() {
+		pace.Repeat(ctx, pingInterval, func() {
+			l.node.event(func(c *core.Core) {
+				if c.Stale(p) {
+					cancel()
+				}
+			})
+		})
+	})
 	conn, err := l.dial(ctx, address)
 	if err != nil {
 		return // redial has said why.
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, conn.Close)()
+	_ = conn.DropUnacknowledged(partTimeout) // Or the kernel would send on after a Close, which is only waste.
 	group, snapshot := p.Snapshot()
 	if err := l.node.disk.Fill(group, snapshot); errors.Is(err, os.ErrNotExist) {
 		return // Raft will send its successor.

@@ -247,8 +247,17 @@ func (g *group) send(m *pb.Message) {
 
 // SnapshotSent reports that a packet with a snapshot is no longer on its way, whether or not it arrived.
 func (c *Core) SnapshotSent(p *Packet) {
-	c.groups[p.Messages[0].Group].raft.ReportSnapshot(idOf(p.To), raft.SnapshotFinish)
-	c.settle()
+	// Raft would take the end of an earlier term's for the end of this term's, and send one more.
+	if !c.Stale(p) {
+		c.groups[p.Messages[0].Group].raft.ReportSnapshot(idOf(p.To), raft.SnapshotFinish)
+		c.settle()
+	}
+}
+
+// Stale reports whether a packet with a snapshot is of a term that has ended. A driver need not deliver the rest of it.
+func (c *Core) Stale(p *Packet) bool {
+	m := p.Messages[0]
+	return m.raft.GetTerm() < c.groups[m.Group].state.Term
 }
 
 // quietLogger drops Raft's running commentary; the node logs changes of leader itself.

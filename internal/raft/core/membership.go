@@ -153,8 +153,13 @@ func (r Membership) with(m Member, add bool) Membership {
 
 func (g *group) vet(m Member, add bool, next Membership) error {
 	c, old := g.core, g.membership.member(idOf(m.Name))
+	// A newcomer acknowledges nothing until it has a snapshot, so it does not count. But a lone node has no other way to grow.
+	early := add && old.Name == "" && len(g.membership.Members) > 1
 	up := 0
 	for _, member := range next.Members {
+		if early && member == m {
+			continue
+		}
 		// A node whose disk has hung still says hello, but acknowledges nothing.
 		if p := c.meet(member.Name); member.Name == c.name || c.alive(p) && p.writeTicks < stallTicks {
 			up++
@@ -174,6 +179,8 @@ func (g *group) vet(m Member, add bool, next Membership) error {
 	case add && m.Name != c.name && !c.alive(c.meet(m.Name)):
 		// As a member it would need more answers than it does now, perhaps from a node that is dead.
 		return fmt.Errorf("%s has not reached the other ledger nodes; check that it runs, and its network file", m.Name)
+	case up <= len(next.Members)/2 && early:
+		return fmt.Errorf("only %d of the %d members would be up until %s has caught up, which is no majority; start the others, or remove the dead ones first", up, len(next.Members), m.Name)
 	case up <= len(next.Members)/2:
 		return fmt.Errorf("only %d of the %d members would be up, which is no majority; start the others, or remove the dead ones first", up, len(next.Members))
 	}
