@@ -72,6 +72,7 @@ func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 	}
 	time.Sleep(m.startTakes)
 	cmd := playlist.Command{Op: playlist.OpStart, Nonce: s.Nonce, Ladder: proof.DefaultLadder()[:1], Sender: playlist.Sender{Follows: s.Follows}}
+	cmd.Sender.UnreadMs = uint32(min(s.Unread, playlist.Deadline).Milliseconds())
 	if f := s.File; f != nil {
 		cmd.Upload, cmd.UploadHash, cmd.Marks = f.Upload, f.Hash, f.Marks
 	}

@@ -134,8 +134,8 @@ func (in *incoming) takeAgain(request ingest.Request, bytes int) (reply, error) 
 func (in *incoming) offer(request ingest.Request, turn *turn, bytes int) (reply, error) {
 	for until, waited, sorted := time.Now().Add(askFor), false, false; ; {
 		w, known := in.ask()
-		if (known || settled(w.err)) && !sorted {
-			// A lower number may be an encoder's first since its restart, and then this is no retry.
+		if (known || settled(w.err)) && in.given == nil && !sorted {
+			// A lower number may be an encoder's first since its restart, and then this is no retry. One with a head start is none anyway.
 			if sorted = true; turn.waitForLower() {
 				continue
 			}

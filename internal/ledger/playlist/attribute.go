@@ -71,7 +71,7 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 		if retry && on != nil && v.Number > on.last.Number {
 			on.hear(v) // Its gateway took it in an outage.
 		}
-		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !ch.sending(now) {
+		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !on.ties(v.File).has(byClock) || !ch.sending(now) {
 			return nil, r
 		}
 	}
@@ -95,11 +95,13 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 	}
 	u.hear(v)
 	passed := func(f fate) bool { return f.Number > v.Number && f.placed(ch.pending[:ch.freeable(v.Upload)]) }
-	switch {
+	switch w := ch.wrapOf(u, v); {
 	case u.role == banished, u.role == outsider && ch.sending(now):
 		refusal = ErrFenced
 	case u.role == outsider && v.Number < u.last.Number, u == on && slices.ContainsFunc(s.run(), passed):
 		refusal = ErrTooLate
+	case u.role == rival && w != noWrap && ch.phase == onAir:
+		refusal = ch.detainRound(now, on, w)
 	case u.role == rival && on != nil && ch.phase == onAir:
 		refusal = s.detain(now, v, u, on)
 	case u == on && v.Hash != 0:

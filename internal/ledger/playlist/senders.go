@@ -110,18 +110,23 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	goesOn, wasReplaced := own, !own && cmd.Sender.Follows != 0
 	var u *uploader
+	var w wrap
 	if cmd.Upload.Sum != 0 {
 		var r Result
-		if u, r = ch.attribute(now, &visit{cmd.file(), cmd.began(now), cmd.Ingested.Clock}, cmd); r.Refusal != 0 || r.Listed != nil {
+		v := &visit{cmd.file(), cmd.began(now), cmd.Ingested.Clock}
+		if u, r = ch.attribute(now, v, cmd); r.Refusal != 0 || r.Listed != nil {
 			return r
 		}
+		w = ch.wrapOf(u, v)
 		goesOn, wasReplaced = u.role == incumbent && ch.phase != ended, false
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
 	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), !goesOn && ch.sending(now)
 	_, replay := ch.repeated(cmd)
 	switch {
-	case goesOn && own:
+	case unread > UnreadLimit && w != noWrap && w != wrapReady && now < since.Add(unread+catchingUp):
+		return Result{Refusal: ErrUnsure}
+	case goesOn && own, unread > UnreadLimit && w >= wrapAdjoins: // It replaces only itself, however long it has lain unread.
 	case cmd.Sender.Gone && recent:
 		return Result{Refusal: ErrFenced}
 	case unread >= Deadline, unread > UnreadLimit && recent:
