@@ -5,14 +5,10 @@ import (
 	"testing"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestATokenDoesNotReachTheNextAccountOfItsName(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "POST /v1/channels/shop/rotate-key") {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 1})
 	root, backup := n.serveAPI(), filepath.Join(t.TempDir(), "backup")
 	signUp := func(account, token string) backend {
@@ -27,7 +23,7 @@ func TestATokenDoesNotReachTheNextAccountOfItsName(t *testing.T) {
 
 	second := signUp("acme", "second")
 	second.call(201, `POST /v1/channels {"name": "shop", "account": "acme"}`)
-	first.call(401, "POST /v1/channels/shop/rotate-key")
-	first.call(401, "GET /v1/accounts/acme")
+	first.call(403, "POST /v1/channels/shop/rotate-key")
+	first.call(403, "GET /v1/accounts/acme")
 	kept.call(200, "GET /v1/accounts/kept")
 }

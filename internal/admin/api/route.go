@@ -81,6 +81,9 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 			return nil, err
 		}
 		defer done()
+		if err := s.checkAccount(ctx, v.token); err != nil {
+			return nil, explain(err)
+		}
 		out, err := do(ctx, v.token, in)
 		if err != nil {
 			return nil, explain(err)

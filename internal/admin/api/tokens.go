@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -50,6 +51,15 @@ type Token struct {
 	Created time.Time `json:"created"`
 	Expires time.Time `json:"expires,omitzero" doc:"It is refused from then on."`
 	Secret  string    `json:"token,omitempty" doc:"It is shown once, when it is made."`
+
+	// mark is the last part of the secret of a token for one account, unless an earlier release made it.
+	mark string
+}
+
+// markOf tells an account from another of its name, which a ledger gives out again if a restore has made it forget the first.
+func markOf(account *pb.Account) string {
+	sum := proof.Sum(slices.Concat(account.Owner, account.Nonce))
+	return hex.EncodeToString(sum[:8])
 }
 
 type tokenFile struct {
@@ -99,6 +109,7 @@ func (t Tokens) Grant(ctx context.Context, admin manage.Client, token Token) (To
 		if account.Deleted {
 			return Token{}, money.Refuse(money.Unknown, "account %q is deleted", token.Account)
 		}
+		token.mark = markOf(account)
 	}
 	return t.Create(token)
 }
@@ -115,6 +126,9 @@ func (t Tokens) Create(token Token) (Token, error) {
 		return Token{}, money.Refuse(money.Full, "the limit is %d tokens; revoke some", maxTokens)
 	}
 	secret := name + "." + strings.ToLower(rand.Text())
+	if token.mark != "" {
+		secret += "." + token.mark
+	}
 	text, err := json.Marshal(tokenFile{tokenVersion, token, new(proof.Sum([]byte(secret)))[:]})
 	if err == nil {
 		err = durable.Create(t.path(name), func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
@@ -177,8 +191,9 @@ func (t Tokens) read(name string) (file tokenFile, err error) {
 
 // find returns fs.ErrNotExist for a secret that is no token's.
 func (t Tokens) find(secret string) (Token, error) {
-	name, _, _ := strings.Cut(secret, ".")
+	name, rest, _ := strings.Cut(secret, ".")
 	file, err := t.read(name)
+	_, file.mark, _ = strings.Cut(rest, ".")
 	if err == nil && subtle.ConstantTimeCompare(file.Hash, new(proof.Sum([]byte(secret)))[:]) != 1 {
 		return Token{}, fs.ErrNotExist
 	}
