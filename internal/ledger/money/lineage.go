@@ -78,6 +78,19 @@ func (s *state) life(name int64) *pb.Life {
 	return nil
 }
 
+// hasAllBefore reports whether the ledger is sure to have every change that c's life had when it made c.
+// It knows what a life went on from only if the backup is of that life, or the newest release that it has redone is.
+func (s *state) hasAllBefore(c *pb.Change) bool {
+	l, name := s.lineage, c.LifeUnixMs
+	if name == 0 || name != l.ClosedBeforeUnixMs && name != LifeOf(l.Release) || s.life(name).GetChanges()+1 != c.Serial {
+		return false
+	}
+	return !slices.ContainsFunc(slices.Concat(l.Earlier, l.Release.GetFollows().GetLives()), func(known *pb.Life) bool {
+		own := s.life(Name(known))
+		return Name(known) >= l.ClosedBeforeUnixMs && (own.GetChanges() < known.Changes || len(own.GetGaps()) > 0)
+	})
+}
+
 // dateAfter returns a name for a new life. With a clock that is behind, chance keeps two restores of one backup apart.
 func (s *state) dateAfter(earlier int64, entropy []byte) int64 {
 	if s.now > earlier {

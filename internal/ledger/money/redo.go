@@ -3,6 +3,7 @@ package money
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -66,7 +67,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 	}
 	s.redoing = true
 	err := s.redoChange(c)
-	if s.now, s.redoing = now, false; err != nil {
+	if s.now, s.redoing = now, false; err != nil && !errors.Is(err, errPaidTwice) {
 		return err
 	}
 	if life == nil {
@@ -76,7 +77,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 	if gain(life, c.Serial); s.hooks.Redone != nil {
 		s.hooks.Redone(logged)
 	}
-	return nil
+	return err
 }
 
 // redoChange changes nothing if it fails.

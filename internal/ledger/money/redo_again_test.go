@@ -1,6 +1,9 @@
 package money_test
 
 import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,22 +22,59 @@ func (s *saga) reopen() *changelog.Plan {
 }
 
 func TestAWithdrawalThatTwoLivesPaidIsTakenOnce(t *testing.T) {
-	if knownbug.Fails(t, "it was taken twice") {
-		return
+	for _, inBackup := range []bool{true, false} {
+		for _, plainFirst := range []bool{false, true} {
+			s := newSaga(t)
+			s.pay("acme", "w0", 900)
+			backup := s.m.Snapshot()
+			for range 2 {
+				s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1000})
+			}
+			s.must(as("op"), &pb.WithdrawEarningsRequest{RequestId: s.id(), Operator: "op", Amount: 900})
+			waiting := s.m.Snapshot()
+			if inBackup {
+				backup = waiting
+			}
+			s.advance(s.rules.UnlockRounds)
+			want := confirmed(t, s.m, true)
+			s.restore(waiting)
+			s.release()
+			s.advance(s.rules.UnlockRounds)
+			require.Equal(t, want, confirmed(t, s.m, true))
+
+			s.restore(backup)
+			if plainFirst {
+				require.Empty(t, s.redo(s.files...))
+			}
+			refusals := s.redoSome(s.reopen().Changes...).Refusals
+			require.Equal(t, want, confirmed(t, s.m, true))
+			require.Len(t, refusals, 3)
+			require.Contains(t, refusals[0].Cause, "both paid this withdrawal")
+			require.Empty(t, s.reopen().Changes)
+			s.release()
+
+			s.restore(backup)
+			require.Len(t, s.redo(s.files...), 3)
+			require.Equal(t, want, confirmed(t, s.m, true), "at a later restore")
+		}
 	}
+}
+
+// The withdrawal is its life's last change, so only the next life's release shows that it is missing.
+func TestAPayoutIsTakenThoughAnEarlierLifesWithdrawalIsMissing(t *testing.T) {
 	s := newSaga(t)
-	s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1000})
 	backup := s.m.Snapshot()
+	s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1000})
+	s.recover(s.m.Snapshot())
 	s.advance(s.rules.UnlockRounds)
 	want := confirmed(t, s.m, true)
 	s.restore(backup)
-	s.release()
-	s.advance(s.rules.UnlockRounds)
-	require.Equal(t, want, confirmed(t, s.m, true))
-
-	s.restore(backup)
-	require.Empty(t, s.redoSome(s.reopen().Changes...).Refusals)
-	require.Equal(t, want, confirmed(t, s.m, true), "it was taken twice")
+	changes := s.plan(s.files...).Changes
+	require.NotNil(t, changes[0].GetWithdrawFunds())
+	for _, some := range [][]*pb.Change{changes[1:], changes} {
+		require.Empty(t, s.redoSome(some...).Refusals)
+		require.Equal(t, want, confirmed(t, s.m, true))
+	}
 }
 
 func TestAFullerLogLeavesDepositAndReserveAsTheyWere(t *testing.T) {
@@ -94,4 +134,35 @@ func TestWhatWasDoneInAPauseOutlivesABackupFromAFastClock(t *testing.T) {
 	s.restore(second)
 	require.Empty(t, s.redoSome(s.plan(s.files...).Changes...).Refusals)
 	require.Equal(t, want, confirmed(t, s.m, true), "the pause's changes were dropped")
+}
+
+// Each restore is released with no redo. With all logs, a ledger then owes or has paid what was asked for, and no more.
+func TestReopeningTakesEachWithdrawalOnce(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	for seed := range *sagas / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := &chronicle{saga: newSaga(t), dice: rand.New(rand.NewPCG(seed, 2))}
+			first, asked := c.m.Snapshot(), uint64(0)
+			for range 2 + c.dice.IntN(3) {
+				for range 8 {
+					if c.dice.IntN(3) == 0 {
+						c.unixMs += 1000
+						c.advance(c.rules.UnlockRounds / 2)
+						continue
+					}
+					amount := pick[uint64](c.dice, 100, 200, 300)
+					c.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: c.id(), Account: "acme", Deposit: amount})
+					asked += amount
+					c.backups = append(c.backups, c.m.Snapshot())
+				}
+				c.restore(pick(c.dice, append(c.backups, first)...))
+				c.release()
+			}
+			c.restore(first)
+			c.redoSome(c.reopen().Changes...)
+			a := c.account("acme")
+			require.Equal(t, []uint64{asked, 3_000_000 - asked}, []uint64{a.Withdrawn + a.Unlocking, a.Deposit})
+		})
+	}
 }

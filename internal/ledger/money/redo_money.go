@@ -66,7 +66,11 @@ func (s *state) paidEarly(account, operator string, amount uint64) bool {
 	return at >= 0
 }
 
+// errPaidTwice is for a change that the ledger then has, though it moved nothing.
+var errPaidTwice = Refuse(Taken, "the ledgers before and after a restore both paid this withdrawal, and it is taken once; check that the money was not sent twice")
+
 // redoPayout ends the wait of a withdrawal. The money has left even if the logs lack that, so then it is taken now.
+// If they lack nothing, another life's payout has ended that wait.
 func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
 	a, o := s.accounts[p.Account], s.operators[p.Operator]
 	if (a == nil) == (o == nil) {
@@ -78,6 +82,9 @@ func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
 	}
 	payOut := func() error {
 		at := indexOfWithdrawal(s.unlocks, p.Account, p.Operator, p.Amount)
+		if at < 0 && s.hasAllBefore(c) {
+			return errPaidTwice
+		}
 		if at < 0 {
 			if at = len(s.unlocks); a != nil {
 				s.relockFunds(a, p.Amount, 0)
