@@ -91,6 +91,13 @@ func (s *state) hasAllBefore(c *pb.Change) bool {
 	})
 }
 
+// hasAnyAfter reports whether the ledger has a change of an earlier life that was made after c.
+func (s *state) hasAnyAfter(c *pb.Change) bool {
+	return slices.ContainsFunc(s.lineage.Earlier, func(life *pb.Life) bool {
+		return Order(&pb.Change{LifeUnixMs: Name(life), Serial: life.Changes}, c) > 0
+	})
+}
+
 // dateAfter returns a name for a new life. With a clock that is behind, chance keeps two restores of one backup apart.
 func (s *state) dateAfter(earlier int64, entropy []byte) int64 {
 	if s.now > earlier {

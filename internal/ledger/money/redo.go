@@ -112,9 +112,9 @@ func (s *state) redoChange(c *pb.Change) (err error) {
 	case *pb.Change_UpdateChannel:
 		return s.redoChannelUpdate(c, change.UpdateChannel)
 	case *pb.Change_WithdrawFunds:
-		return s.redoWithdrawFunds(change.WithdrawFunds)
+		return s.redoWithdrawFunds(c, change.WithdrawFunds)
 	case *pb.Change_WithdrawEarnings:
-		return s.redoWithdrawEarnings(change.WithdrawEarnings)
+		return s.redoWithdrawEarnings(c, change.WithdrawEarnings)
 	case *pb.Change_Payout_:
 		return s.redoPayout(c, change.Payout)
 	case *pb.Change_Prize_:

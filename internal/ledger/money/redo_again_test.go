@@ -166,3 +166,19 @@ func TestReopeningTakesEachWithdrawalOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestAPayoutWhoseWithdrawalIsLostDoesNotStandForALaterOne(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1000})
+	s.advance(s.rules.UnlockRounds)
+	s.must(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1000})
+	want := confirmed(t, s.m, true)
+	s.restore(backup)
+	changes := s.plan(s.files...).Changes
+	require.NotNil(t, changes[0].GetWithdrawFunds())
+	for _, some := range [][]*pb.Change{changes[1:], changes} {
+		require.Empty(t, s.redoSome(some...).Refusals)
+		require.Equal(t, want, confirmed(t, s.m, true))
+	}
+}

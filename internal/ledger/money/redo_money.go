@@ -13,13 +13,13 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (s *state) redoWithdrawFunds(r *pb.WithdrawFundsRequest) error {
+func (s *state) redoWithdrawFunds(c *pb.Change, r *pb.WithdrawFundsRequest) error {
 	a, err := s.accountFor(redoer, r.Account, ownerOrAdmin)
 	if err = cmp.Or(err, checkAmounts(r.Deposit, r.Reserve)); err != nil {
 		return err
 	}
 	return s.transfer(redoer, outward, a.scope(), r, func() error {
-		if !s.paidEarly(a.Name, "", r.Deposit+r.Reserve) {
+		if !s.paidEarly(c, a.Name, "", r.Deposit+r.Reserve) {
 			s.relockFunds(a, r.Deposit, r.Reserve)
 		}
 		return nil
@@ -32,13 +32,13 @@ func (s *state) relockFunds(a *account, deposit, reserve uint64) {
 	s.lockFunds(a, deposit, reserve)
 }
 
-func (s *state) redoWithdrawEarnings(r *pb.WithdrawEarningsRequest) error {
+func (s *state) redoWithdrawEarnings(c *pb.Change, r *pb.WithdrawEarningsRequest) error {
 	o, err := s.operatorFor(redoer, r.Operator, ownerOrAdmin)
 	if err = cmp.Or(err, checkAmounts(r.Amount)); err != nil {
 		return err
 	}
 	return s.transfer(redoer, outward, o.scope(), r, func() error {
-		if !s.paidEarly("", o.Name, r.Amount) {
+		if !s.paidEarly(c, "", o.Name, r.Amount) {
 			s.relockEarnings(o, r.Amount)
 		}
 		return nil
@@ -56,8 +56,11 @@ func indexOfWithdrawal(all []*moneyv1.Unlock, account, operator string, amount u
 	})
 }
 
-// paidEarly reports, once, that a withdrawal's payout was redone before it.
-func (s *state) paidEarly(account, operator string, amount uint64) bool {
+// paidEarly reports, once, that a withdrawal's payout was redone before it. That takes a withdrawal that comes out of order.
+func (s *state) paidEarly(c *pb.Change, account, operator string, amount uint64) bool {
+	if !s.hasAnyAfter(c) {
+		return false
+	}
 	l := s.lineage
 	at := indexOfWithdrawal(l.PaidEarly, account, operator, amount)
 	if at >= 0 {
