@@ -10,6 +10,22 @@ An account had a deposit of 1,000,000 at the backup. It was then given a reserve
 
 `lend` keeps one debt for both funds, and `collectDebts` takes it from the deposit first, at the end of the first redo. The funding that comes later goes to the reserve, and nothing is undone. A payout that is redone before its withdrawal likewise takes all from the deposit.
 
+## Why it is open
+
+The cure is to keep the debt by fund, to collect it only from that fund while the ledger is paused, and to collect across funds at the release. A payout that was redone early would be taken again from the funds that its withdrawal names, once that comes. But an account has one number for its debt, and a node that starts from a snapshot between two redos must reach the same state. So this needs a new field in the money snapshot. No code was written.
+
+| Idea without a field | Why not |
+|---|---|
+| Collect nothing until the release | The release still does not know which fund owes |
+| Let a fund that was empty pay the debt from what comes in | It is a guess when both are empty, and every path that credits a fund would need it |
+| Sort the logs in the command | The first `redo` has not seen the second's file |
+
+Staff avoid it by giving the first `redo` all logs, or by restoring again when another turns up. Afterwards, a withdrawal and a new funding move the money back.
+
+## A sibling
+
+A model's random test of holed logs once showed the same order at work in convictions. If the hole has a conviction and its overturn, and the first redo makes a second conviction of that worker, the fuller log's are refused for good. `redo` lists that. It has no test.
+
 ## Test
 
 `TestAFullerLogLeavesDepositAndReserveAsTheyWere`, in `internal/ledger/money`, is marked as failing.

@@ -16,11 +16,12 @@ type past struct {
 	kept   map[int64]*pb.Life
 	// undone has the lives of restores after which the nodes were started on their old folders again.
 	undone map[int64]bool
+	heirs  heirs
 }
 
 // pastOf takes the releases that the logs have, and each life's last change. A release that the backup has closes its earlier lives altogether.
-func pastOf(ledger *pb.RedoResponse, releases []*pb.Change, ended map[int64]*pb.LastChange) past {
-	p := past{before: ledger.ClosedBeforeUnixMs, undone: map[int64]bool{}}
+func pastOf(ledger *pb.RedoResponse, releases []*pb.Change, ended map[int64]*pb.LastChange, heirs heirs) past {
+	p := past{before: ledger.ClosedBeforeUnixMs, undone: map[int64]bool{}, heirs: heirs}
 	names := slices.Sorted(maps.Keys(ended))
 	for _, release := range slices.Backward(slices.SortedFunc(slices.Values(releases), money.Order)) {
 		own, kept := money.LifeOf(release), map[int64]*pb.Life{}
@@ -28,7 +29,7 @@ func pastOf(ledger *pb.RedoResponse, releases []*pb.Change, ended map[int64]*pb.
 			continue
 		}
 		for _, life := range release.GetFollows().GetLives() {
-			if name := money.Name(life); name >= p.before {
+			if name := money.Name(life); !p.isBefore(name) {
 				kept[name] = life
 			}
 		}
@@ -44,7 +45,7 @@ func pastOf(ledger *pb.RedoResponse, releases []*pb.Change, ended map[int64]*pb.
 			break
 		}
 		for _, name := range names {
-			p.undone[name] = p.undone[name] || name > last && name <= own
+			p.undone[name] = p.undone[name] || heirs.of(name) > last && heirs.of(name) <= own
 		}
 	}
 	return p
@@ -52,8 +53,10 @@ func pastOf(ledger *pb.RedoResponse, releases []*pb.Change, ended map[int64]*pb.
 
 func dateOf(life int64) string { return time.UnixMilli(life).UTC().Format(time.RFC3339) }
 
+func (p past) isBefore(life int64) bool { return p.heirs.of(life) < p.before }
+
 func (p past) lacks(at id) bool {
-	return p.undone[at.life] || at.life < p.before && !money.Has(p.kept[at.life], at.serial)
+	return p.undone[at.life] || p.isBefore(at.life) && !money.Has(p.kept[at.life], at.serial)
 }
 
 // doubts says why staff must hear of a change that the past lacks, if only dates say which ledger was the real one.

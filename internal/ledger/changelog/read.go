@@ -45,9 +45,10 @@ func Reopen(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan,
 }
 
 func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []string) (*Plan, error) {
-	lives := map[int64]*pb.Life{}
+	lives, heirs := map[int64]*pb.Life{}, heirs{map[int64]bool{}, map[int64]int64{}}
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
+		heirs.hear(life.RestoredUnixMs, life.BeganUnixMs)
 	}
 	plan, wanted, closed := &Plan{Told: map[playlist.Told]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
 	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
@@ -65,6 +66,7 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 			if name := money.LifeOf(c); c.Serial > ended[name].GetSerial() {
 				ended[name] = &pb.LastChange{Serial: c.Serial, Time: c.Time}
 			}
+			heirs.hear(c.RestoredUnixMs, c.LifeUnixMs)
 			return forks.read(c)
 		})
 		if err != nil {
@@ -76,7 +78,7 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 		return c.LifeUnixMs != 0 && c.LifeUnixMs < upgraded && lives[c.LifeUnixMs] == nil
 	}
 	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || reopen || wentBack(c) || forks.abandoned(c) })
-	past := pastOf(ledger, releases, ended)
+	past := pastOf(ledger, releases, ended, heirs)
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
@@ -87,7 +89,7 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 			case wentBack(c):
 				closed[id] = true
 			case past.lacks(id):
-				closed[id], plan.CanReopen = true, plan.CanReopen || id.life >= ledger.ClosedBeforeUnixMs
+				closed[id], plan.CanReopen = true, plan.CanReopen || heirs.of(id.life) >= ledger.ClosedBeforeUnixMs
 				if why := past.doubts(c); why != "" {
 					forked[why+": "+Line(c)] = true
 				}
@@ -106,6 +108,7 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 	plan.Changes = slices.SortedFunc(maps.Values(wanted), money.Order)
 	plan.findMissing(ledger, lives, past)
 	plan.findSurplus(ledger, past)
+	heirs.introduce(plan.Changes)
 	return plan, nil
 }
 
@@ -159,7 +162,7 @@ func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life, pa
 	}
 	for _, name := range slices.Sorted(maps.Keys(last)) {
 		missing := without(without(gapsOf(lives[name]), found[name]), gapsOf(&pb.Life{Changes: last[name]}))
-		if name < past.before {
+		if past.isBefore(name) {
 			missing = without(missing, gapsOf(past.kept[name]))
 		}
 		if past.undone[name] {
@@ -174,7 +177,9 @@ func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life, pa
 // findSurplus lists what the ledger has and a later release went on without, which no redo can take out.
 func (p *Plan) findSurplus(ledger *pb.RedoResponse, past past) {
 	for _, life := range ledger.Lives {
-		if name := money.Name(life); name >= ledger.ClosedBeforeUnixMs && name < past.before {
+		// What was done since this restore came after every release, whatever their dates.
+		present := life.RestoredUnixMs == ledger.Lives[len(ledger.Lives)-1].RestoredUnixMs
+		if name := money.Name(life); !present && name >= ledger.ClosedBeforeUnixMs && past.isBefore(name) {
 			for _, s := range without(gapsOf(past.kept[name]), gapsOf(life)) {
 				p.Forked = append(p.Forked, "the ledger has "+s.describe(name)+", but an earlier restore was released without them, so some may have been asked for twice")
 			}

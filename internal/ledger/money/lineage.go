@@ -157,6 +157,17 @@ func (s *state) outlive(name int64) {
 	s.begin(life, false)
 }
 
+// placeOf returns where a change stands among the names of lives. That is its life's name, or just before the life that outlive began in its stead.
+func (s *state) placeOf(c *pb.Change) int64 {
+	place := LifeOf(c)
+	for _, life := range s.lineage.Earlier {
+		if c.LifeUnixMs != 0 && life.RestoredUnixMs == c.LifeUnixMs {
+			place = max(place, Name(life)-1)
+		}
+	}
+	return place
+}
+
 // claim reports whether no newer change has set a setting since the restore, and if so stamps it with this one.
 // So the newest wins in whatever order the logs come, and over them all wins what is set while the ledger is paused.
 func (s *state) claim(setting string, c *pb.Change) bool {
@@ -166,13 +177,13 @@ func (s *state) claim(setting string, c *pb.Change) bool {
 	if s.lineage.Stamps == nil {
 		s.lineage.Stamps = map[string]*moneyv1.Lineage_Stamp{}
 	}
-	s.lineage.Stamps[setting] = &moneyv1.Lineage_Stamp{LifeUnixMs: LifeOf(c), Serial: c.Serial}
+	s.lineage.Stamps[setting] = &moneyv1.Lineage_Stamp{LifeUnixMs: s.placeOf(c), Serial: c.Serial}
 	return true
 }
 
 func (s *state) superseded(setting string, c *pb.Change) bool {
 	stamp := s.lineage.Stamps[setting]
-	return cmp.Or(cmp.Compare(stamp.GetLifeUnixMs(), LifeOf(c)), cmp.Compare(stamp.GetSerial(), c.Serial)) > 0
+	return cmp.Or(cmp.Compare(stamp.GetLifeUnixMs(), s.placeOf(c)), cmp.Compare(stamp.GetSerial(), c.Serial)) > 0
 }
 
 // settingsOf names what a change sets. Money needs no stamps, since sums come out the same in any order.

@@ -55,7 +55,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 	switch {
 	case Has(life, c.Serial):
 		return nil
-	case name < l.ClosedBeforeUnixMs:
+	case s.placeOf(c) < l.ClosedBeforeUnixMs:
 		return Refuse(Unmet, "it came before an earlier `tombola ledger release`")
 	case life == l.Present || name > latestName:
 		return Refuse(Invalid, "no earlier life of this ledger can have made it")

@@ -3,7 +3,9 @@ package money_test
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,9 +112,6 @@ func (s *saga) afterAFastClock() []byte {
 }
 
 func TestARedoAfterAFastClockDoesNotTakeItsOwnLifeForAFork(t *testing.T) {
-	if knownbug.Fails(t, "an earlier restore was released without them") {
-		return
-	}
 	s := newSaga(t)
 	s.afterAFastClock()
 	for range 2 {
@@ -121,9 +120,6 @@ func TestARedoAfterAFastClockDoesNotTakeItsOwnLifeForAFork(t *testing.T) {
 }
 
 func TestWhatWasDoneInAPauseOutlivesABackupFromAFastClock(t *testing.T) {
-	if knownbug.Fails(t, "the pause's changes were dropped") {
-		return
-	}
 	s := newSaga(t)
 	second := s.afterAFastClock()
 	s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "acme", Deposit: 777})
@@ -133,7 +129,7 @@ func TestWhatWasDoneInAPauseOutlivesABackupFromAFastClock(t *testing.T) {
 	want := confirmed(t, s.m, true)
 	s.restore(second)
 	require.Empty(t, s.redoSome(s.plan(s.files...).Changes...).Refusals)
-	require.Equal(t, want, confirmed(t, s.m, true), "the pause's changes were dropped")
+	require.Equal(t, want, confirmed(t, s.m, true))
 }
 
 // Each restore is released with no redo. With all logs, a ledger then owes or has paid what was asked for, and no more.
@@ -181,4 +177,47 @@ func TestAPayoutWhoseWithdrawalIsLostDoesNotStandForALaterOne(t *testing.T) {
 		require.Empty(t, s.redoSome(some...).Refusals)
 		require.Equal(t, want, confirmed(t, s.m, true))
 	}
+}
+
+// Some restores are by a clock that is wrong, and is then set right. Every redo has all logs.
+func TestRestoresByWrongClocksLoseNothing(t *testing.T) {
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	for seed := range *sagas / 4 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := &chronicle{saga: newSaga(t), dice: rand.New(rand.NewPCG(seed, 3))}
+			for range 5 {
+				c.must(nil, &pb.BackupRequest{})
+				c.backups = append(c.backups, c.m.Snapshot())
+				for range 30 {
+					c.work()
+				}
+				lost, ahead := twinOf(t, c.m), pick[int64](c.dice, 0, 0, 8*3_600_000, -8*3_600_000, 100*3_600_000)
+				c.unixMs += ahead
+				c.restore(pick(c.dice, c.backups...))
+				c.unixMs -= ahead
+				for range 4 {
+					c.both(lost)
+				}
+				for range 2 {
+					require.Empty(t, c.redo(c.files...))
+					require.Equal(t, confirmed(t, lost, true), confirmed(t, c.m, true))
+				}
+				c.release()
+			}
+			c.cashOut()
+		})
+	}
+}
+
+// Gateways number broadcasts from a restore's date.
+func TestARestoreIsDatedAfterOneByAFastClock(t *testing.T) {
+	if knownbug.Fails(t, "broadcast numbers go back") {
+		return
+	}
+	s := newSaga(t)
+	s.afterAFastClock()
+	s.redoSome(s.plan(s.files...).Changes...)
+	s.release()
+	require.GreaterOrEqual(t, s.inspect().RestoredUnixMs, slices.Max(slices.Collect(maps.Keys(s.lives))), "broadcast numbers go back")
 }
