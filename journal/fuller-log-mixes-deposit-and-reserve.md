@@ -22,10 +22,6 @@ The cure is to keep the debt by fund, to collect it only from that fund while th
 
 Staff avoid it by giving the first `redo` all logs, or by restoring again when another turns up. Afterwards, a withdrawal and a new funding move the money back.
 
-## A sibling
-
-A model's random test of holed logs once showed the same order at work in convictions. If the hole has a conviction and its overturn, and the first redo makes a second conviction of that worker, the fuller log's are refused for good. `redo` lists that. It has no test.
-
 ## Test
 
 `TestAFullerLogLeavesDepositAndReserveAsTheyWere`, in `internal/ledger/money`, is marked as failing.

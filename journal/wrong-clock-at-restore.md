@@ -1,6 +1,6 @@
 # One wrong clock at a restore made a later restore drop changes
 
-Found by a model-run test of restores. The lost changes and the false problem are fixed. **Broadcast numbers still go back.**
+Found by a model-run test of restores. The lost changes and the false problem are fixed. **Broadcast numbers still go back, and a pause with no redo can still be dropped.**
 
 ## How it showed
 
@@ -28,12 +28,13 @@ Having ledger nodes outvote each other's clocks would make this rarer. It needs 
 
 **Broadcast numbers.** Gateways count from the restore's date, which `outlive` leaves alone, since nodes know a restore by it. The cure is for gateways to count from the life's name, and to read it again at the release. That was not tried: the same number decides which broadcasts may leap and which events are dropped, and there was no time to test those.
 
-A restore that is released without a redo never meets the later name, so it has no heir. Only [dates](fast-clock-undoes-restore.md) then say which ledger ran last.
+**A life with no redo.** One that is released or restored again before any redo has shown it the later name has no heir. In the logs it looks like a life that came before B, and that B's release went on without, since only [dates](fast-clock-undoes-restore.md) tell those apart. `redo` passes its changes over.
+With fast clocks added to `TestRestoresAndRedosLoseNothingAndPayNothingTwice`, which restores in the middle of a pause, 52 of 60 seeds failed before the fix, and 10 of those still do. Some lose such a change, and some list a false `Forked`. They were not all traced.
 
 ## Test
 
 `TestARedoAfterAFastClockDoesNotTakeItsOwnLifeForAFork`, `TestWhatWasDoneInAPauseOutlivesABackupFromAFastClock` and the seeded `TestRestoresByWrongClocksLoseNothing`, in `internal/ledger/money`. With fast clocks alone, 72 of 100 seeds failed before the fix. With fast and slow ones, 1,000 pass after it.
-`TestARestoreIsDatedAfterOneByAFastClock` is marked as failing.
+`TestARestoreIsDatedAfterOneByAFastClock` and `TestWhatWasDoneInAPauseWithNoRedoOutlivesAFastClock` are marked as failing.
 
 ## Cost
 

@@ -221,3 +221,34 @@ func TestARestoreIsDatedAfterOneByAFastClock(t *testing.T) {
 	s.release()
 	require.GreaterOrEqual(t, s.inspect().RestoredUnixMs, slices.Max(slices.Collect(maps.Keys(s.lives))), "broadcast numbers go back")
 }
+
+// The second life is restored in its turn before any redo has shown it the later name.
+func TestWhatWasDoneInAPauseWithNoRedoOutlivesAFastClock(t *testing.T) {
+	if knownbug.Fails(t, "the funding was dropped") {
+		return
+	}
+	s := newSaga(t)
+	first := s.m.Snapshot()
+	s.afterAFastClock()
+	s.must(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "acme", Deposit: 777})
+	s.restore(first)
+	s.redoSome(s.plan(s.files...).Changes...)
+	require.EqualValues(t, 3_000_777, s.account("acme").Deposit, "the funding was dropped")
+}
+
+func TestAFullerLogBringsBackAnOverturnedConviction(t *testing.T) {
+	if knownbug.Fails(t, "a conviction is gone") {
+		return
+	}
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(nil, &pb.Conviction{Id: key("first"), Worker: key("w0")})
+	s.must(admin, &pb.OverturnRequest{Id: key("first")})
+	s.must(nil, &pb.Conviction{Id: key("second"), Worker: key("w0")})
+	s.restore(backup)
+	changes := s.plan(s.files...).Changes
+	require.Empty(t, s.redoSome(changes[len(changes)-1]).Refusals)
+	require.Len(t, s.inspect().Convictions, 1)
+	s.redo(s.files...)
+	require.Len(t, s.inspect().Convictions, 2, "a conviction is gone")
+}
