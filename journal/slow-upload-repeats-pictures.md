@@ -14,3 +14,12 @@ Among slow B-frames the sound belongs to earlier pictures, so there a picture is
 **Test.** `TestUploadsOfSlowVideoWithSoundAreEachOneSegment`, in `internal/ingest/segmenter`.
 
 **Cost.** The first file has less sound than pictures, so it can still be shortened, and one or two pictures repeated. Slides that are over 1 s apart, with B-frames, are repeated as before.
+
+## What it broke
+
+A model-run attempt to break it found two faults that the earlier fix had cured.
+
+- A screen of one picture a second, with B-frames, got a segment without sound between two discontinuities. Its sound is in the next file, so that is now no change of tracks. `TestUploadsOfAScreenThatMovesNowAndThenKeepBothTracks` shows it.
+- Motion that began 0.5 s before the next slide was due had 15 pictures bunched. The 0.5 s of allowance now holds only up to a picture a second. `TestUploadedMotionThatBeginsALittleBeforeTheNextSlideIsDueKeepsItsTimes` shows it.
+
+Two remainders were not fixed, and have no test of their own. One of 20 uneven slides was listed late, by under 0.5 s. A clip of about one picture a second, with B-frames, ended with a discontinuity before its last moment of sound.

@@ -27,6 +27,12 @@ func (s *Segmenter) soundWentAhead() bool {
 	return s.tracks.audio != 0 && s.audio.ahead > s.start+slack
 }
 
+// soundIsInNextFile reports whether a file ends in B-frames of about one a second. They are sent, with the sound of that moment, long before they are shown.
+func (s *Segmenter) soundIsInNextFile() bool {
+	v := &s.video
+	return s.clock.fileEnds && v.top-v.last > slack && v.step() < minLocked
+}
+
 // lastIDR returns the data of the latest IDR picture, or nil.
 func (v *videoTrack) lastIDR() []byte {
 	for _, f := range slices.Backward(v.frames) {

@@ -110,7 +110,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	audio := s.audio.before(s.audioEnd(max(end, audioEnd)))
 	if audio > 0 {
 		now.audio = s.audio.frames[0].format
-	} else if end-s.start < minLocked || s.soundWentAhead() {
+	} else if end-s.start < minLocked || s.soundWentAhead() || s.soundIsInNextFile() {
 		now.audio = s.tracks.audio // Nothing shows that the audio has stopped.
 	}
 	var err error

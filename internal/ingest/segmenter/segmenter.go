@@ -186,7 +186,7 @@ func (s *Segmenter) end() ticks {
 	if v.unshown() > 0 {
 		end = max(end, v.end())
 		// A slow rate says little of when the next picture is shown, and it may come at once.
-		if s.vouched != nil && s.audio.begun && v.step() > *s.vouched+slack && end > heard+slack {
+		if s.audio.begun && s.lastPictureInDoubt() && end > heard+slack {
 			end = max(s.start, v.top+ms, heard)
 		}
 	}
@@ -194,6 +194,13 @@ func (s *Segmenter) end() ticks {
 		end = max(end, heard)
 	}
 	return end
+}
+
+// lastPictureInDoubt reports whether the rate gives the last picture more time than it is known to have. A muxer's clumps of sound
+// are allowed for only up to a picture a second. Slower ones are held, and a hold that is too long bunches the pictures after it.
+func (s *Segmenter) lastPictureInDoubt() bool {
+	step := s.video.step()
+	return s.vouched != nil && (step > *s.vouched+slack || step > pause && step > *s.vouched+audioWobble)
 }
 
 // begin starts a timeline at t.

@@ -74,6 +74,26 @@ func TestUploadsOfSlowVideoWithSoundAreEachOneSegment(t *testing.T) {
 	}
 }
 
+func TestUploadsOfAScreenThatMovesNowAndThenKeepBothTracks(t *testing.T) {
+	t.Parallel()
+	for _, keyframes := range []string{everyTwoSeconds, "-g 60", "-g 5"} {
+		inputs := slides(t, 30, "between(t,3.4,5.7)+between(t,8.4,9.3)+between(t,14.5,16.1)+between(t,21.4,22.9)", keyframes).withSound(1, 0)
+		for _, seg := range upload(t, inputs).segments[3:] { // The first file may have two with no sound.
+			require.False(t, seg.Discontinuity, keyframes)
+		}
+	}
+}
+
+func TestUploadedMotionThatBeginsALittleBeforeTheNextSlideIsDueKeepsItsTimes(t *testing.T) {
+	t.Parallel()
+	scene := "eq(mod(n,240),0)+eq(mod(n,240),45)+eq(mod(n,240),90)+gte(mod(n,240),121)"
+	f := shoot(t, 30, fmt.Sprintf("-vf select='%s' -fps_mode passthrough %s %sbframes=0", scene, everyTwoSeconds, x264))
+	pictures, _ := upload(t, f.withSound(8, 0)).played()
+	for _, in := range f.frames {
+		require.InDelta(t, int64(in.PTS), int64(pictures[numberOf(in.Frame)][0].at), 2*milli, "picture %d", numberOf(in.Frame))
+	}
+}
+
 // A muxer holds the sound back until the next picture, so each slide comes after a stall.
 func TestAStallBeforeEachSlideMakesNoDiscontinuity(t *testing.T) {
 	t.Parallel()
