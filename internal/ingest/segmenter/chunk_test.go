@@ -196,3 +196,10 @@ func TestASegmentThatHasLeftHoldsOnlyItsOwnGOP(t *testing.T) {
 	}
 	assert.Less(t, most, 70*frameBytes)
 }
+
+func TestDecodingTimesRiseThoughFastVideoStepsBackAmongJitter(t *testing.T) {
+	const back = 16*3000 - second/10
+	inputs := encoder{step: 3000, audio: true, gop: 1, frames: 16}.appendTo(nil, 0, true)
+	inputs = encoder{origin: back, step: 750, gop: 2, frames: 14}.appendTo(inputs, 1500, true)
+	assert.Len(t, cutLive(t, inputs, always).pictures, 16+14)
+}

@@ -128,7 +128,8 @@ func (v *videoTrack) leadsTo(key *picture, f *videoFrame) bool {
 // advanceKeys gives a delay to the keyframes that passed before B-frames showed. Where a track does not say
 // how far frames are reordered, a transcoder tells by its source's first frame whether they are.
 func (v *videoTrack) advanceKeys() {
-	for i := range v.frames {
+	// The frame before may have left already, so each is compared with that one's old time.
+	for i := range slices.Backward(v.frames) {
 		if f := &v.frames[i]; f.key && f.dts == f.pts && (i == 0 || v.frames[i-1].dts < f.dts-1) {
 			f.dts--
 		}
