@@ -216,6 +216,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [account-deleted-in-pause](account-deleted-in-pause.md) | An account that was deleted in a restore's pause got its money back, and stayed deleted |
 | [accused-siblings-listed](accused-siblings-listed.md) | An accused worker's other renditions were listed unchecked |
 | [accused-takes-bond-back](accused-takes-bond-back.md) | An accused cheat could take its bond back while no referee ran |
+| [add-stops-ledger](add-stops-ledger.md) | `ledger add` stopped the ledger until the newcomer had its snapshot |
 | [added-node-gets-no-disputes](added-node-gets-no-disputes.md) | Disputes were not filed with a ledger node that had been added |
 | [api-call-lands-after-its-repeat](api-call-lands-after-its-repeat.md) | A call that had timed out was made after its repeat |
 | [api-odd-input](api-odd-input.md) | Five odd inputs got the wrong answer from the API |
@@ -262,6 +263,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [doubts-starve-checks](doubts-starve-checks.md) | Doubts took a referee from live checks, and each gap made another doubt |
 | [dropped-encoder-blamed](dropped-encoder-blamed.md) | A gateway hung up on encoders, and the console then blamed them |
 | [dry-account-gets-gap](dry-account-gets-gap.md) | An account's last segment was taken, worked on unpaid, and became a gap |
+| [early-payout-swallows-later-withdrawal](early-payout-swallows-later-withdrawal.md) | A payout whose withdrawal was lost swallowed a later one |
 | [eased-tests](eased-tests.md) | Tests that had been eased after they failed |
 | [empty-config-sections-start](empty-config-sections-start.md) | A config file with an empty section started a node on its defaults |
 | [empty-http-listens-everywhere](empty-http-listens-everywhere.md) | An empty `gateway.http` listened on every interface |
@@ -286,6 +288,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [frozen-peer-keeps-room](frozen-peer-keeps-room.md) | A gateway that froze in the middle of a copy kept room at its peer |
 | [full-disk-drops-change-lines](full-disk-drops-change-lines.md) | A full disk dropped lines of the change log |
 | [full-docket-frees-second-cheat](full-docket-frees-second-cheat.md) | One cheat filled the docket, and the next went free |
+| [fuller-log-loses-conviction](fuller-log-loses-conviction.md) | A redo with a fuller log cannot bring back an overturned conviction |
 | [fuller-log-mixes-deposit-and-reserve](fuller-log-mixes-deposit-and-reserve.md) | A redo with a fuller log leaves deposit in the reserve |
 | [funds-event-twice](funds-event-twice.md) | `funds.empty` came twice within seconds |
 | [gap-listed-later](gap-listed-later.md) | An upload that became a gap was listed behind it |
@@ -305,6 +308,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [hung-change-log-blocks-stop](hung-change-log-blocks-stop.md) | A hung change log kept a node from stopping |
 | [hung-change-log-holds-snapshots](hung-change-log-holds-snapshots.md) | A hung change log holds up the money group's snapshots (open) |
 | [hung-follower-fires-no-alert](hung-follower-fires-no-alert.md) | A follower with a hung disk fired no alert |
+| [hung-peer-keeps-node-waiting](hung-peer-keeps-node-waiting.md) | One peer with a hung disk kept an empty ledger node from serving |
 | [idle-fleet-refuses-for-good](idle-fleet-refuses-for-good.md) | One grainy source made an idle fleet refuse plain ones for good |
 | [idle-worker-closes-admission](idle-worker-closes-admission.md) | Idle workers that overstated their capacity closed admission |
 | [jobs-after-a-suspension](jobs-after-a-suspension.md) | Jobs started up to 4 s after a suspension |
@@ -408,6 +412,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [removed-segment-lost-with-gateway](removed-segment-lost-with-gateway.md) | A segment that had left the playlist died with one gateway |
 | [reopen-takes-withdrawal-twice](reopen-takes-withdrawal-twice.md) | `redo --reopen` took one withdrawal twice |
 | [repaired-copy-out-of-reach](repaired-copy-out-of-reach.md) | A repaired copy could land where no fetch looked |
+| [repeated-decoding-time](repeated-decoding-time.md) | Two pictures of a segment got one decoding time |
 | [replace-all-ledger-nodes](replace-all-ledger-nodes.md) | Moving every ledger node took the network down |
 | [replaced-is-last-word](replaced-is-last-word.md) | A channel went off air with `replaced` as its last event |
 | [replaced-node-takes-change-log](replaced-node-takes-change-log.md) | The guide to replacing a node threw its change log away |
@@ -521,5 +526,6 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [whose-upload](whose-upload.md) | Whose an upload is |
 | [win-paid-twice](win-paid-twice.md) | A win was paid out twice |
 | [workers-decline-after-outage](workers-decline-after-outage.md) | After a ledger outage, workers declined good tickets |
+| [wrapped-numbers-lose-files](wrapped-numbers-lose-files.md) | An uploader whose numbers wrap loses files |
 | [wrapped-numbers-restart](wrapped-numbers-restart.md) | An uploader whose numbers wrap is replaced by itself |
-| [wrong-clock-at-restore](wrong-clock-at-restore.md) | One wrong clock at a restore makes a later restore drop changes |
+| [wrong-clock-at-restore](wrong-clock-at-restore.md) | One wrong clock at a restore made a later restore drop changes |
