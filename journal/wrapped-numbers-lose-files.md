@@ -16,11 +16,14 @@ Until then it is held, and never refused as a second sender's. A file with a hea
 
 **A wrong guess.** The hold was taken for the cause of the gap. With that alone removed, five runs of six still had it. A trace showed the two files waiting for each other.
 
-**Tests.** `TestALongFileBeforeAWrapIsListedWholeAndHoldsNothingUp` and `TestNoFileIsLostIfAGatewayIsPausedAcrossAWrap`, in `internal/ingest`.
+**A bug that the fix made.** A model-run test of it sent a still picture with `-reset_timestamps 1`, whose files repeat those of the last round. Their timestamps never follow on, so more of them were taken for retries: with a wrap of 3, 1,560 of 2,100 pictures were listed, where 2,040 had been.
+A clock that begins anew where the last file's did now counts too. All 20 of that test's cases are then as before the fix. In 10 of them files are still lost, up to 71% with a wrap of 2, since the same number with the same bytes is a retry.
+
+**Tests.** `TestAStillPictureWhoseClockBeginsAnewInEachFileGoesOnThoughItsNumbersWrap`, `TestALongFileBeforeAWrapIsListedWholeAndHoldsNothingUp` and `TestNoFileIsLostIfAGatewayIsPausedAcrossAWrap`, in `internal/ingest`.
 
 **Cost.**
 
-- Rules of playlist log 5 changed, before its release. A log from before this fix opens, but may replay to another playlist from a wrap on.
+- Rules of playlist log 5 changed, before its release. A log from before this fix opens, but may replay to another playlist from a wrap on. That test showed it in three runs of three: listings became gaps, and positions were used again. No release wrote such a log.
 - A second encoder with the same host and names, a lower number, and a first frame that adjoins the last file's end takes the channel at once. It used to get 409.
 
 **What is left.** A new round's first file is dated from the start of a pause. A pause of 8 s across a wrap gave three gaps, where rising numbers give one.

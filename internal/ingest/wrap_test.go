@@ -94,3 +94,23 @@ func TestNoFileIsLostIfAGatewayIsPausedAcrossAWrap(t *testing.T) {
 		})
 	}
 }
+
+// ffmpeg's -reset_timestamps makes every file of a still picture the same, but for its first.
+func TestAStillPictureWhoseClockBeginsAnewInEachFileGoesOnThoughItsNumbersWrap(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		const files = 4 * wrapAt
+		times := make([]mpegts.Time, 60)
+		for k := range times {
+			times[k] = mpegts.Time(k * 3000)
+		}
+		for i := range files {
+			seed := uint64(100 + i%wrapAt)
+			if i%wrapAt < 2 {
+				seed = uint64(i)
+			}
+			u.ok(i%wrapAt, filler.Fill(seed, 640, 360, times, 2*len(times)*mpegts.PacketBytes))
+			time.Sleep(2 * time.Second)
+		}
+		assert.Equal(u.t, files*len(times), u.frames())
+	})
+}

@@ -71,7 +71,7 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 		if retry && on != nil && v.Number > on.last.Number {
 			on.hear(v) // Its gateway took it in an outage.
 		}
-		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !on.ties(v.File).has(byClock) || !ch.sending(now) {
+		if !borrowed || on == nil || v.Number != on.last.Number+1 || !ch.fits(on, v) || !on.keepsClock(v.File) || !ch.sending(now) {
 			return nil, r
 		}
 	}
@@ -157,4 +157,10 @@ func (ch *channel) mayClose(now Time, v *visit) Refusal {
 		return ErrUnsure
 	}
 	return 0
+}
+
+// keepsClock reports whether a file's timestamps follow the last one's, or begin anew where those did.
+func (u *uploader) keepsClock(f *File) bool {
+	anew := f.First.Sub(u.last.First)
+	return u.ties(f).has(byClock) || -near <= anew && anew <= near
 }
