@@ -247,8 +247,7 @@ func (s *Scheduler) close(j *job) {
 	}
 }
 
-// isStuck reports whether a task of the job is far behind, and no other is running.
+// isStuck reports whether the job has running tasks, and all are far behind.
 func (j *job) isStuck() bool {
-	i := slices.IndexFunc(j.tasks, func(t *task) bool { return t.state == running })
-	return i >= 0 && j.tasks[i].lag == stuck && !j.has(func(t *task) bool { return t.state == running && t != j.tasks[i] })
+	return j.has(func(t *task) bool { return t.state == running }) && !j.has(func(t *task) bool { return t.state == running && t.lag != stuck })
 }

@@ -1,0 +1,29 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// See journal/two-withholders-strand-a-job.md.
+func TestAJobThatTwoWorkersWithholdGoesToAThirdThoughHedgesAreSpent(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	o := w.stream(0)
+	first, task := w.holder(o)
+	task.withheld = true
+	var second *fakeWorker
+	w.everyWorker(func(f *fakeWorker) {
+		f.answer = func(task *fakeTask) {
+			if second == nil && f != first {
+				second = f
+			}
+			task.withheld = f == first || f == second
+		}
+	})
+	w.everyTick = func() { w.hedges = min(w.hedges, 0) }
+	w.run(segmentTime + gapAfter)
+	require.NotNil(t, second)
+	require.Len(t, o.Outputs, len(o.Ladder))
+}
