@@ -479,6 +479,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [tests-that-failed-by-chance](tests-that-failed-by-chance.md) | Five tests failed by chance |
 | [thrifty-channel-keeps-others-on-trial](thrifty-channel-keeps-others-on-trial.md) | One thrifty channel kept all others new for a minute |
 | [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
+| [two-withholders-strand-a-job](two-withholders-strand-a-job.md) | A job that two workers withheld went to no third |
 | [uncheckable-work-is-bought](uncheckable-work-is-bought.md) | Work that nobody could check was bought, and became gaps |
 | [undone-restore-voids-later-changes](undone-restore-voids-later-changes.md) | After a restore was undone, a redo passed over all that followed |
 | [unfiled-evidence-outside-memory](unfiled-evidence-outside-memory.md) | Evidence that was not yet filed lay outside `memory_mb` |

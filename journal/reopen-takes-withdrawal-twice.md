@@ -24,6 +24,7 @@ Deciding it in the command was considered, since that sees every log. But it doe
 
 Where the ledger is not sure, it takes the money as before, so that none is made. That is so if any change is missing. It is also so if a later life's release was redone first, as when two restores were released too soon and a plain `redo` came before `--reopen`.
 The cure is a payout line that names its withdrawal's id, which changes the change log and the snapshot.
+`TestAWithdrawalThatTwoLivesPaidIsTakenOnceThoughTheLogsHaveAHole` and `TestAWithdrawalThatTwoLivesPaidIsTakenOnceThoughALaterReleaseIsRedoneFirst` are marked as failing.
 
 ## Test
 
