@@ -11,3 +11,8 @@ Found by full runs of the suite, and by running its real-time tests again and ag
 | `TestOnlyTheUploaderOnAirIsListedAndLosesNothing` | Go's race detector crashes when two threads fire timers of one simulated clock | It runs without the detector. The gateway also starts no timer that has already run out, which is where it crashed |
 
 The player's test was first put down to a real bug with the same symptom, and passed 20 times of 20 after that fix. The cause was in its first failing log all along: the page showed the gateway's address, and not the link's.
+
+## `TestAReleasedBackupRestoresWhole`
+
+It failed once in a full run, when a read of a playlist was told to try again. In that second, the ledgers of several other tests in the same process changed leaders, and some logged changes that were 10 to 16 s old. So the process or its disk had stalled; which was not found.
+The test is of what an old backup holds, and took that answer for a failure. It now asks again until the test's deadline, and requires the same content.

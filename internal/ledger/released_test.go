@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -147,13 +148,22 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 	playlists := playlink.NewClient(n.public, n.gateway.Identity)
 	go func() { _ = playlists.Run(ctx) }()
 	n.until(playlists.Ready)
+	// A group that is electing, or has no CPU, tells its reader to try again.
+	read := func(channel string) (view *playlist.View) {
+		var err error
+		n.until(func() bool {
+			view, err = playlists.Read(ctx, channel, nil)
+			return !errors.Is(err, playlink.ErrUnavailable)
+		})
+		return must(view, err)
+	}
 	// From 586289e on, the archive has what that build read, of playlists with leases, disputes and takeovers.
 	if text, err := os.ReadFile(n.path("playlists.json")); err == nil {
 		var views map[string]*playlist.View
 		require.NoError(n, json.Unmarshal(text, &views))
 		require.Len(n, views, 8)
 		for channel, want := range views {
-			got := must(playlists.Read(ctx, channel, nil))
+			got := read(channel)
 			want.Ended = want.Ended || got.Ended && mayBeSilentFor(playlist.Silence)
 			require.Equal(n, []any{want.Broadcast, want.Ladder, want.Entries, want.Ended}, []any{got.Broadcast, got.Ladder, got.Entries, got.Ended}, channel)
 		}
@@ -167,7 +177,7 @@ func (n *network) requireReleasedPlaylists(since time.Time) {
 		return
 	}
 	for _, channel := range []string{"news", "sport", "music", "film"} {
-		view := must(playlists.Read(ctx, channel, nil))
+		view := read(channel)
 		// A broadcast keeps the ladder that it began with, which had no caps on frame rates.
 		began := proof.DefaultLadder()
 		for i := range began {
