@@ -131,9 +131,9 @@ func TestChannels(t *testing.T) {
 
 func TestFormatsFromANewerBuildAreNotGuessedAt(t *testing.T) {
 	w := newWorld(t, shortRules())
-	newer, err := proto.Marshal(&moneyv1.Snapshot{Version: 6})
+	newer, err := proto.Marshal(&moneyv1.Snapshot{Version: 99})
 	require.NoError(t, err)
-	require.ErrorContains(t, w.m.Restore(newer), "version 6")
+	require.ErrorContains(t, w.m.Restore(newer), "version 99")
 	require.EqualValues(t, funds, w.account("acme").Deposit)
 	require.Panics(t, func() { w.m.Apply(newer) })
 }

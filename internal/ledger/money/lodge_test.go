@@ -149,6 +149,6 @@ func TestEveryCommandHasTheNewestVersion(t *testing.T) {
 	for _, change := range []proto.Message{&pb.Draw{}, &pb.Conviction{}, &moneyv1.Lodging{}} {
 		var cmd moneyv1.Command
 		require.NoError(t, proto.Unmarshal(money.Encode(command(nil, change)), &cmd))
-		require.EqualValues(t, 5, cmd.Version)
+		require.EqualValues(t, 6, cmd.Version)
 	}
 }

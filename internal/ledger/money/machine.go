@@ -17,13 +17,14 @@ import (
 
 const (
 	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
-	formatVersion = 5
+	formatVersion = version6
 	// A conviction of an earlier version forfeits the bond at once.
 	firstHoldingVersion = 3
 	// The first command of this version upgrades the state.
 	upgradingVersion = 4
-	// version5 is named by each rule that came with it.
+	// Each rule names the version that it came with.
 	version5 = 5
+	version6 = 6
 )
 
 // A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
@@ -35,6 +36,8 @@ type Machine struct {
 
 type state struct {
 	hooks Hooks
+	// format is the version of the snapshots. The first command of a newer version raises it.
+	format uint32
 	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
 	upgraded bool
 	lineage  *moneyv1.Lineage
@@ -87,6 +90,7 @@ type state struct {
 
 func newState() state {
 	return state{
+		format:    version5,
 		sealed:    map[uint64]ticket.Seed{},
 		accounts:  map[string]*account{},
 		channels:  map[string]*pb.Channel{},
@@ -147,6 +151,9 @@ func (m *Machine) Apply(entry []byte) any {
 	if m.since(upgradingVersion) && !m.upgraded {
 		m.upgrade()
 	}
+	if m.version > m.format {
+		m.raiseFormat()
+	}
 	m.nameLife(&cmd)
 	if err := m.permit(&cmd); err != nil {
 		return Result{Err: err}
@@ -163,6 +170,12 @@ func (m *Machine) Apply(entry []byte) any {
 // since reports whether the command that is being applied is of this version or a later one. A rule that
 // changes what a command does must ask it, so that a released log replays to the state that it gave.
 func (s *state) since(version uint32) bool { return s.version >= version }
+
+// raiseFormat runs just before the first command of a newer version, so at the same place in the log on every node.
+// What a version changes in the state that it inherits is done here.
+func (s *state) raiseFormat() {
+	s.format = s.version
+}
 
 // apply may take for granted what permit has checked.
 func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {

@@ -31,7 +31,7 @@ func (m *Machine) Snapshot() []byte {
 func (m *Machine) Freeze() func(io.Writer) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	live := &moneyv1.Snapshot{Version: formatVersion, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
+	live := &moneyv1.Snapshot{Version: m.format, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
 	if m.upgraded {
 		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
 	}
@@ -135,6 +135,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		return fmt.Errorf("the money snapshot has version %d; this build reads up to version %d, so upgrade this node", snap.Version, formatVersion)
 	}
 	s := newState()
+	s.format = max(s.format, snap.Version)
 	s.hooks, s.upgraded, s.lineage, s.roundUnixMs = m.hooks, snap.Upgraded, cmp.Or(snap.Lineage, s.lineage), snap.RoundUnixMs
 	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
 	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
