@@ -21,7 +21,7 @@ LONGEST := ./internal/worker/engine ./internal/worker ./internal/ledger ./intern
 OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 IDLE := nice -n 19
 
-.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated unit-one-thread e2e generate dist clean
+.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated unit-one-thread e2e generate journal dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -86,8 +86,11 @@ e2e:
 generate:
 	$(BUF) generate
 
+journal:
+	go run ./tools/journalindex
+
 # An archive has no source, so a link into that becomes a path in words.
-UNLINK := 's,\[([^]]*)\]\((\.\./)?((CONTRIBUTING|(api|cmd|e2e|internal|journal|proof|scenarios|tools|web)/)[^)]*)\),\1 (`\3` in the source),g'
+UNLINK := 's,\[([^]]*)\]\((\.\./)*((CONTRIBUTING|(api|cmd|e2e|internal|journal|proof|scenarios|tools|web)/)[^)]*)\),\1 (`\3` in the source),g'
 
 dist: libraries
 	rm -rf dist
@@ -95,7 +98,7 @@ dist: libraries
 		name=tombola-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		GOOS=$${platform%/*} GOARCH=$${platform#*/} $(BUILD) -o dist/$$name/tombola ./cmd/tombola; \
 		cp -R $(wildcard README.md CHANGELOG.md LICENSE*) tombola.yaml deploy docs dist/$$name; \
-		for page in README.md CHANGELOG.md docs/*.md; do sed -E $(UNLINK) $$page > dist/$$name/$$page; done; \
+		for page in README.md CHANGELOG.md $$(find docs -name '*.md'); do sed -E $(UNLINK) $$page > dist/$$name/$$page; done; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

@@ -141,7 +141,7 @@ func TestTheCacheKeepsOneChannelsTroubleFromTheOthers(t *testing.T) {
 
 	// The guide's command purges a channel, and no other.
 	takenDown.Store(true)
-	guide, err := os.ReadFile("../docs/viewers.md")
+	guide, err := os.ReadFile("../docs/tasks/add-a-cache.md")
 	require.NoError(t, err)
 	purge := strings.ReplaceAll(regexp.MustCompile(`(?m)^grep .*$`).FindString(string(guide)), "/var/cache/nginx-tombola", c.dir)
 	require.Equal(t, home, c.get("/hls/news/240p/0-hash.ts"))

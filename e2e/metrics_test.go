@@ -25,7 +25,7 @@ func TestDocsAndAlertsNameOnlyMetricsThatExist(t *testing.T) {
 		exported.Write(text)
 	}
 
-	pages, err := filepath.Glob("../docs/*.md")
+	pages, err := filepath.Glob("../docs/*/*.md")
 	require.NoError(t, err)
 	mention, found := regexp.MustCompile(`(tombola_[a-z]+_[a-z_]+)(?:\{([^}]+)\})?`), 0
 	for _, path := range append(pages, "../deploy/alerts.yml") {

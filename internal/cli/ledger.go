@@ -102,7 +102,7 @@ func changeRules(changes map[string]uint64) (*tombolav1.Rules, error) {
 	for name, value := range changes {
 		switch field := message.Descriptor().Fields().ByTextName(name); {
 		case field == nil:
-			return nil, fmt.Errorf("there is no rule %q; docs/payments.md lists them", name)
+			return nil, fmt.Errorf("there is no rule %q; docs/reference/payments.md lists them", name)
 		case value > math.MaxUint32:
 			return nil, fmt.Errorf("rule %s is %d; it must be at most %d", name, value, uint32(math.MaxUint32))
 		case field.Kind() == protoreflect.Uint32Kind:

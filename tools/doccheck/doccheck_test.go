@@ -54,7 +54,7 @@ func exists(name string) bool {
 }
 
 func TestTheMapOfTheCodeMatchesTheTree(t *testing.T) {
-	const page = "docs/architecture.md"
+	const page = "docs/internals/code.md"
 	named := map[string]bool{}
 	for _, row := range mapRow.FindAllStringSubmatch(prose(t, page), -1) {
 		named[row[1]] = true
