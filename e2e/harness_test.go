@@ -21,6 +21,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/programs"
 )
 
 // testTimeout bounds every wait for something that must happen. It is no speed target.
@@ -33,24 +34,9 @@ func TestMain(m *testing.M) {
 	playPart()
 	// A network with real video needs two cores to keep its deadlines. The -parallel flag still overrides this.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
-	// The test of a known bug runs in a child of this process.
-	const built = "E2E_BINARY"
-	if binary = os.Getenv(built); binary != "" {
-		m.Run()
-		return
-	}
-	dir, err := os.MkdirTemp("", "tombola-e2e-")
-	if err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(dir)
+	dir, remove := programs.Folder()
+	defer remove()
 	binary = filepath.Join(dir, "tombola")
-	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/tombola").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build tombola: %v\n%s", err, output))
-	}
-	if err := os.Setenv(built, binary); err != nil {
-		panic(err)
-	}
 	m.Run()
 }
 

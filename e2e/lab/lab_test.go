@@ -4,7 +4,6 @@ package lab_test
 import (
 	"encoding/json"
 	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/programs"
 )
 
 var bin string
@@ -22,14 +22,9 @@ var bin string
 func TestMain(m *testing.M) {
 	// A scenario fits two cores, and gets three. The -parallel flag still overrides this.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
-	var err error
-	if bin, err = os.MkdirTemp("", "tombola-lab-bin-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(bin)
-	if output, err := exec.Command("go", "build", "-o", bin+"/", "../../cmd/...").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build: %v\n%s", err, output))
-	}
+	var remove func()
+	bin, remove = programs.Folder()
+	defer remove()
 	m.Run()
 }
 
