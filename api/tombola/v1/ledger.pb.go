@@ -2599,7 +2599,11 @@ type LodgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// At most 10,000, of this run's books. They may repeat earlier ones.
-	Stubs         []*Stub `protobuf:"bytes,2,rep,name=stubs,proto3" json:"stubs,omitempty"`
+	Stubs []*Stub `protobuf:"bytes,2,rep,name=stubs,proto3" json:"stubs,omitempty"`
+	// Tickets that their accounts must bear. These need no worker, and count toward the 10,000.
+	Charges []*Stub `protobuf:"bytes,3,rep,name=charges,proto3" json:"charges,omitempty"`
+	// Like charges, but of waste that an account with its own workers could have caused. Their refunds need staff's approval.
+	Flagged       []*Stub `protobuf:"bytes,4,rep,name=flagged,proto3" json:"flagged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2644,6 +2648,20 @@ func (x *LodgeRequest) GetRun() []byte {
 func (x *LodgeRequest) GetStubs() []*Stub {
 	if x != nil {
 		return x.Stubs
+	}
+	return nil
+}
+
+func (x *LodgeRequest) GetCharges() []*Stub {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+func (x *LodgeRequest) GetFlagged() []*Stub {
+	if x != nil {
+		return x.Flagged
 	}
 	return nil
 }
@@ -2902,6 +2920,7 @@ type InspectResponse struct {
 	WithdrawalsHeld bool `protobuf:"varint,15,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
 	// When round was drawn.
 	RoundUnixMs   int64     `protobuf:"varint,16,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
+	Fund          *Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
 	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3047,6 +3066,13 @@ func (x *InspectResponse) GetRoundUnixMs() int64 {
 		return x.RoundUnixMs
 	}
 	return 0
+}
+
+func (x *InspectResponse) GetFund() *Fund {
+	if x != nil {
+		return x.Fund
+	}
+	return nil
 }
 
 func (x *InspectResponse) GetRevoked() []*Holder {
@@ -4489,7 +4515,9 @@ type BuyBooksRequest_Order struct {
 	Least uint64 `protobuf:"varint,4,opt,name=least,proto3" json:"least,omitempty"`
 	Most  uint64 `protobuf:"varint,5,opt,name=most,proto3" json:"most,omitempty"`
 	// The round of the draw. It must lie ahead, by at most book_rounds.
-	Draw          uint64 `protobuf:"varint,6,opt,name=draw,proto3" json:"draw,omitempty"`
+	Draw uint64 `protobuf:"varint,6,opt,name=draw,proto3" json:"draw,omitempty"`
+	// If set, the book is for a result that this worker handed in late. The fund then advances what the account lacks of least.
+	LateWorker    []byte `protobuf:"bytes,7,opt,name=late_worker,json=lateWorker,proto3" json:"late_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4564,6 +4592,13 @@ func (x *BuyBooksRequest_Order) GetDraw() uint64 {
 		return x.Draw
 	}
 	return 0
+}
+
+func (x *BuyBooksRequest_Order) GetLateWorker() []byte {
+	if x != nil {
+		return x.LateWorker
+	}
+	return nil
 }
 
 type BuyBooksResponse_Sale struct {
@@ -5497,7 +5532,7 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"q\n" +
+	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -5706,17 +5741,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"lifeUnixMs\x12\x16\n" +
 	"\x06paused\x18\f \x01(\bR\x06paused\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
-	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\"\xe6\x01\n" +
+	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\"\x87\x02\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
-	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\x85\x01\n" +
+	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa6\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12\x14\n" +
 	"\x05least\x18\x04 \x01(\x04R\x05least\x12\x12\n" +
 	"\x04most\x18\x05 \x01(\x04R\x04most\x12\x12\n" +
-	"\x04draw\x18\x06 \x01(\x04R\x04draw\"\xbf\x01\n" +
+	"\x04draw\x18\x06 \x01(\x04R\x04draw\x12\x1f\n" +
+	"\vlate_worker\x18\a \x01(\fR\n" +
+	"lateWorker\"\xbf\x01\n" +
 	"\x10BuyBooksResponse\x127\n" +
 	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1ar\n" +
 	"\x04Sale\x12\x12\n" +
@@ -5728,10 +5765,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\fR\x06worker\"H\n" +
+	"\x06worker\x18\x04 \x01(\fR\x06worker\"\xa0\x01\n" +
 	"\fLodgeRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
-	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\"\x0f\n" +
+	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\x12*\n" +
+	"\acharges\x18\x03 \x03(\v2\x10.tombola.v1.StubR\acharges\x12*\n" +
+	"\aflagged\x18\x04 \x03(\v2\x10.tombola.v1.StubR\aflagged\"\x0f\n" +
 	"\rLodgeResponse\"\xdb\x03\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
@@ -5754,7 +5793,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arefused\x18\x02 \x03(\fR\arefused\"B\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
-	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xd2\x05\n" +
+	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xf8\x05\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -5772,7 +5811,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aengines\x18\r \x03(\v2\x12.tombola.v1.EngineR\aengines\x12(\n" +
 	"\x10restored_unix_ms\x18\x0e \x01(\x03R\x0erestoredUnixMs\x12)\n" +
 	"\x10withdrawals_held\x18\x0f \x01(\bR\x0fwithdrawalsHeld\x12\"\n" +
-	"\rround_unix_ms\x18\x10 \x01(\x03R\vroundUnixMs\x12,\n" +
+	"\rround_unix_ms\x18\x10 \x01(\x03R\vroundUnixMs\x12$\n" +
+	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"g\n" +
 	"\x14ApproveEngineRequest\x12\x1d\n" +
 	"\n" +
@@ -5923,7 +5963,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xcd\x14\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\x98\x16\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -5933,7 +5973,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"GetAccount\x12\x1d.tombola.v1.GetAccountRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rWithdrawFunds\x12 .tombola.v1.WithdrawFundsRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rUpdateAccount\x12 .tombola.v1.UpdateAccountRequest\x1a\x13.tombola.v1.Account\x12Q\n" +
-	"\fListAccounts\x12\x1f.tombola.v1.ListAccountsRequest\x1a .tombola.v1.ListAccountsResponse\x12F\n" +
+	"\fListAccounts\x12\x1f.tombola.v1.ListAccountsRequest\x1a .tombola.v1.ListAccountsResponse\x12B\n" +
+	"\aGetFund\x12\x1a.tombola.v1.GetFundRequest\x1a\x1b.tombola.v1.GetFundResponse\x12=\n" +
+	"\n" +
+	"UpdateFund\x12\x1d.tombola.v1.UpdateFundRequest\x1a\x10.tombola.v1.Fund\x12F\n" +
+	"\rReviewRefunds\x12 .tombola.v1.ReviewRefundsRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rCreateChannel\x12 .tombola.v1.CreateChannelRequest\x1a\x13.tombola.v1.Channel\x12F\n" +
 	"\rUpdateChannel\x12 .tombola.v1.UpdateChannelRequest\x1a\x13.tombola.v1.Channel\x12Q\n" +
 	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12I\n" +
@@ -6074,9 +6118,14 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Draw)(nil),                       // 90: tombola.v1.Draw
 	(*Holder)(nil),                     // 91: tombola.v1.Holder
 	(*Book)(nil),                       // 92: tombola.v1.Book
-	(*Slice)(nil),                      // 93: tombola.v1.Slice
-	(*Tally)(nil),                      // 94: tombola.v1.Tally
-	(*Payment)(nil),                    // 95: tombola.v1.Payment
+	(*Fund)(nil),                       // 93: tombola.v1.Fund
+	(*Slice)(nil),                      // 94: tombola.v1.Slice
+	(*Tally)(nil),                      // 95: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 96: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 97: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 98: tombola.v1.ReviewRefundsRequest
+	(*GetFundResponse)(nil),            // 99: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 100: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	79,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
@@ -6114,145 +6163,154 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	61,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
 	62,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	63,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	64,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	65,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	87,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	80,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	84,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	85,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	88,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	82,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	92,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	90,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	86,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	91,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 52: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 53: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	66,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	91,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 58: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 59: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 60: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	67,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	68,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	69,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	85,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	70,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	88,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	72,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	63,  // 68: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	71,  // 69: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	74,  // 70: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	51,  // 71: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	51,  // 72: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	75,  // 73: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	52,  // 74: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	76,  // 75: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	77,  // 76: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	51,  // 77: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	78,  // 78: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	91,  // 79: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	93,  // 80: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	94,  // 81: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	80,  // 82: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	82,  // 83: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	86,  // 84: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	92,  // 85: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 86: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	88,  // 87: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	73,  // 88: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	94,  // 89: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	52,  // 90: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	55,  // 91: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	45,  // 92: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 93: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 94: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 95: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 96: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 97: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 98: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 99: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 100: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 101: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 102: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 103: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 104: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 105: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 106: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 107: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 108: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 109: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 110: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 111: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 112: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 113: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 114: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 115: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 116: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 117: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 118: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 119: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 120: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 121: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 122: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	91,  // 123: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	58,  // 124: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 125: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 126: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 127: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 128: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 129: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	56,  // 130: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	80,  // 131: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	80,  // 132: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	80,  // 133: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	80,  // 134: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	80,  // 135: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	80,  // 136: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 137: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	82,  // 138: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	82,  // 139: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 140: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	84,  // 141: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	84,  // 142: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 143: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	84,  // 144: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	85,  // 145: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	85,  // 146: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 147: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	95,  // 148: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	88,  // 149: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	88,  // 150: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 151: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 152: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 153: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 154: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 155: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 156: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 157: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 158: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	86,  // 159: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	86,  // 160: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	91,  // 161: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	59,  // 162: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 163: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 164: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 165: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 166: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 167: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	57,  // 168: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	131, // [131:169] is the sub-list for method output_type
-	93,  // [93:131] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	36,  // 35: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	36,  // 36: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	63,  // 37: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	64,  // 38: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	65,  // 39: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	87,  // 40: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	80,  // 41: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	84,  // 42: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	85,  // 43: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 44: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	88,  // 45: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	82,  // 46: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	92,  // 47: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	90,  // 48: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	86,  // 49: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	93,  // 50: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	91,  // 51: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	45,  // 52: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 53: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 54: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 55: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 56: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 57: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 58: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	66,  // 59: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	91,  // 60: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 61: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 62: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 63: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	67,  // 64: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	68,  // 65: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	69,  // 66: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	85,  // 67: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	70,  // 68: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	88,  // 69: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	72,  // 70: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	63,  // 71: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	71,  // 72: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	74,  // 73: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	51,  // 74: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	51,  // 75: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	75,  // 76: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	52,  // 77: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	76,  // 78: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	77,  // 79: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	51,  // 80: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	78,  // 81: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	91,  // 82: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	94,  // 83: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	95,  // 84: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	80,  // 85: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	82,  // 86: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	86,  // 87: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	92,  // 88: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 89: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	88,  // 90: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	73,  // 91: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	95,  // 92: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	52,  // 93: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	55,  // 94: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	45,  // 95: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 96: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 97: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 98: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 99: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 100: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 101: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 102: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	96,  // 103: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	97,  // 104: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	98,  // 105: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 106: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 107: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 108: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 109: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 110: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 111: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 112: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 113: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 114: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 115: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 116: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 117: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 118: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 119: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 120: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 121: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 122: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 123: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 124: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 125: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 126: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 127: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 128: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	91,  // 129: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	58,  // 130: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 131: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 132: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 133: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 134: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 135: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	56,  // 136: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	80,  // 137: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	80,  // 138: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	80,  // 139: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	80,  // 140: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	80,  // 141: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	80,  // 142: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 143: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	99,  // 144: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	93,  // 145: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	80,  // 146: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	82,  // 147: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	82,  // 148: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 149: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	84,  // 150: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	84,  // 151: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 152: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	84,  // 153: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	85,  // 154: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	85,  // 155: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 156: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	100, // 157: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	88,  // 158: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	88,  // 159: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 160: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 161: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 162: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 163: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 164: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 165: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 166: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 167: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	86,  // 168: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	86,  // 169: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	91,  // 170: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	59,  // 171: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 172: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 173: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 174: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 175: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 176: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	57,  // 177: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	137, // [137:178] is the sub-list for method output_type
+	96,  // [96:137] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6260,6 +6318,7 @@ func file_tombola_v1_ledger_proto_init() {
 	if File_tombola_v1_ledger_proto != nil {
 		return
 	}
+	file_tombola_v1_fund_proto_init()
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}

@@ -130,6 +130,66 @@ func (Book_State) EnumDescriptor() ([]byte, []int) {
 	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12, 0}
 }
 
+// Charge says who bears the prize in the end. It is as secret as the winner until the draw.
+type Book_Charge int32
+
+const (
+	// The book was sold before money format 6. Its account bears the prize.
+	Book_CHARGE_UNSPECIFIED Book_Charge = 0
+	// No gateway has charged the winning ticket yet. If none does, the prize is refunded.
+	Book_CHARGE_OPEN Book_Charge = 1
+	// The same, but the refund will need staff's approval.
+	Book_CHARGE_FLAGGED Book_Charge = 2
+	Book_CHARGE_CHARGED Book_Charge = 3
+	// The prize has been added to what the account is owed.
+	Book_CHARGE_REFUNDED Book_Charge = 4
+)
+
+// Enum value maps for Book_Charge.
+var (
+	Book_Charge_name = map[int32]string{
+		0: "CHARGE_UNSPECIFIED",
+		1: "CHARGE_OPEN",
+		2: "CHARGE_FLAGGED",
+		3: "CHARGE_CHARGED",
+		4: "CHARGE_REFUNDED",
+	}
+	Book_Charge_value = map[string]int32{
+		"CHARGE_UNSPECIFIED": 0,
+		"CHARGE_OPEN":        1,
+		"CHARGE_FLAGGED":     2,
+		"CHARGE_CHARGED":     3,
+		"CHARGE_REFUNDED":    4,
+	}
+)
+
+func (x Book_Charge) Enum() *Book_Charge {
+	p := new(Book_Charge)
+	*p = x
+	return p
+}
+
+func (x Book_Charge) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Book_Charge) Descriptor() protoreflect.EnumDescriptor {
+	return file_tombola_v1_records_proto_enumTypes[2].Descriptor()
+}
+
+func (Book_Charge) Type() protoreflect.EnumType {
+	return &file_tombola_v1_records_proto_enumTypes[2]
+}
+
+func (x Book_Charge) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Book_Charge.Descriptor instead.
+func (Book_Charge) EnumDescriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12, 1}
+}
+
 // Why a ticket was void.
 type Tally_Cause int32
 
@@ -182,11 +242,11 @@ func (x Tally_Cause) String() string {
 }
 
 func (Tally_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tombola_v1_records_proto_enumTypes[2].Descriptor()
+	return file_tombola_v1_records_proto_enumTypes[3].Descriptor()
 }
 
 func (Tally_Cause) Type() protoreflect.EnumType {
-	return &file_tombola_v1_records_proto_enumTypes[2]
+	return &file_tombola_v1_records_proto_enumTypes[3]
 }
 
 func (x Tally_Cause) Number() protoreflect.EnumNumber {
@@ -335,7 +395,7 @@ type Account struct {
 	Escrow  uint64 `protobuf:"varint,6,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// Waiting out the unlock period.
 	Unlocking uint64 `protobuf:"varint,7,opt,name=unlocking,proto3" json:"unlocking,omitempty"`
-	// Lifetime totals: funded + refunded + debt = deposit + reserve + escrow + unlocking + paid + withdrawn.
+	// Lifetime totals: funded + refunded + repaid + advanced + debt = deposit + reserve + escrow + unlocking + paid + withdrawn.
 	Funded    uint64 `protobuf:"varint,8,opt,name=funded,proto3" json:"funded,omitempty"`
 	Paid      uint64 `protobuf:"varint,9,opt,name=paid,proto3" json:"paid,omitempty"`
 	Refunded  uint64 `protobuf:"varint,10,opt,name=refunded,proto3" json:"refunded,omitempty"`
@@ -352,7 +412,21 @@ type Account struct {
 	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
 	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
 	// What it spent before a restore that the restored funds did not cover. It is taken from all that comes in.
-	Debt          uint64 `protobuf:"varint,17,opt,name=debt,proto3" json:"debt,omitempty"`
+	Debt uint64 `protobuf:"varint,17,opt,name=debt,proto3" json:"debt,omitempty"`
+	// A prize that paid for nothing listed is refunded by the network's fund. It is owed first, and then repaid or denied.
+	Repaid uint64 `protobuf:"varint,60,opt,name=repaid,proto3" json:"repaid,omitempty"`
+	Owed   uint64 `protobuf:"varint,61,opt,name=owed,proto3" json:"owed,omitempty"`
+	Denied uint64 `protobuf:"varint,62,opt,name=denied,proto3" json:"denied,omitempty"`
+	// The part of owed that waits for staff's approval. The rest waits for the fund to have money.
+	Unapproved uint64 `protobuf:"varint,63,opt,name=unapproved,proto3" json:"unapproved,omitempty"`
+	// The part of owed that the reserve paid, and so gets back.
+	OwedToReserve uint64 `protobuf:"varint,64,opt,name=owed_to_reserve,json=owedToReserve,proto3" json:"owed_to_reserve,omitempty"`
+	// The refunds that needed no approval, which the fund's limits bound.
+	ApprovedByLimits uint64 `protobuf:"varint,65,opt,name=approved_by_limits,json=approvedByLimits,proto3" json:"approved_by_limits,omitempty"`
+	// Its refunds need no approval.
+	Trusted bool `protobuf:"varint,66,opt,name=trusted,proto3" json:"trusted,omitempty"`
+	// What the fund lent it, while it was dry, for results that were handed in late. It is taken from the next money in its deposit.
+	Advanced      uint64 `protobuf:"varint,67,opt,name=advanced,proto3" json:"advanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +576,62 @@ func (x *Account) GetLimits() *Limits {
 func (x *Account) GetDebt() uint64 {
 	if x != nil {
 		return x.Debt
+	}
+	return 0
+}
+
+func (x *Account) GetRepaid() uint64 {
+	if x != nil {
+		return x.Repaid
+	}
+	return 0
+}
+
+func (x *Account) GetOwed() uint64 {
+	if x != nil {
+		return x.Owed
+	}
+	return 0
+}
+
+func (x *Account) GetDenied() uint64 {
+	if x != nil {
+		return x.Denied
+	}
+	return 0
+}
+
+func (x *Account) GetUnapproved() uint64 {
+	if x != nil {
+		return x.Unapproved
+	}
+	return 0
+}
+
+func (x *Account) GetOwedToReserve() uint64 {
+	if x != nil {
+		return x.OwedToReserve
+	}
+	return 0
+}
+
+func (x *Account) GetApprovedByLimits() uint64 {
+	if x != nil {
+		return x.ApprovedByLimits
+	}
+	return 0
+}
+
+func (x *Account) GetTrusted() bool {
+	if x != nil {
+		return x.Trusted
+	}
+	return false
+}
+
+func (x *Account) GetAdvanced() uint64 {
+	if x != nil {
+		return x.Advanced
 	}
 	return 0
 }
@@ -1440,7 +1570,8 @@ type Book struct {
 	// The seed of its draw, if a convict won it or a restore delayed it. Such a book can outlast the ledger's list of seeds.
 	Seed []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
 	// It is drawn, but is not paid out until its gateway has reported the last of its voids.
-	AwaitsVoids   bool `protobuf:"varint,13,opt,name=awaits_voids,json=awaitsVoids,proto3" json:"awaits_voids,omitempty"`
+	AwaitsVoids   bool        `protobuf:"varint,13,opt,name=awaits_voids,json=awaitsVoids,proto3" json:"awaits_voids,omitempty"`
+	Charge        Book_Charge `protobuf:"varint,60,opt,name=charge,proto3,enum=tombola.v1.Book_Charge" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1695,13 @@ func (x *Book) GetAwaitsVoids() bool {
 		return x.AwaitsVoids
 	}
 	return false
+}
+
+func (x *Book) GetCharge() Book_Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return Book_CHARGE_UNSPECIFIED
 }
 
 // A Payment is the receipt for a win.
@@ -2117,7 +2255,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xc0\x03\n" +
+	"holdRounds\"\xb0\x05\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2136,7 +2274,17 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
 	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12\x12\n" +
-	"\x04debt\x18\x11 \x01(\x04R\x04debt\"\x87\x01\n" +
+	"\x04debt\x18\x11 \x01(\x04R\x04debt\x12\x16\n" +
+	"\x06repaid\x18< \x01(\x04R\x06repaid\x12\x12\n" +
+	"\x04owed\x18= \x01(\x04R\x04owed\x12\x16\n" +
+	"\x06denied\x18> \x01(\x04R\x06denied\x12\x1e\n" +
+	"\n" +
+	"unapproved\x18? \x01(\x04R\n" +
+	"unapproved\x12&\n" +
+	"\x0fowed_to_reserve\x18@ \x01(\x04R\rowedToReserve\x12,\n" +
+	"\x12approved_by_limits\x18A \x01(\x04R\x10approvedByLimits\x12\x18\n" +
+	"\atrusted\x18B \x01(\bR\atrusted\x12\x1a\n" +
+	"\badvanced\x18C \x01(\x04R\badvanced\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -2237,7 +2385,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xd9\x03\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xfa\x04\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -2253,13 +2401,20 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"void_total\x18\v \x01(\x04R\tvoidTotal\x12\x12\n" +
 	"\x04seed\x18\f \x01(\fR\x04seed\x12!\n" +
-	"\fawaits_voids\x18\r \x01(\bR\vawaitsVoids\"V\n" +
+	"\fawaits_voids\x18\r \x01(\bR\vawaitsVoids\x12/\n" +
+	"\x06charge\x18< \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +
 	"\n" +
 	"STATE_PAID\x10\x02\x12\x12\n" +
-	"\x0eSTATE_RETURNED\x10\x03\"{\n" +
+	"\x0eSTATE_RETURNED\x10\x03\"n\n" +
+	"\x06Charge\x12\x16\n" +
+	"\x12CHARGE_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vCHARGE_OPEN\x10\x01\x12\x12\n" +
+	"\x0eCHARGE_FLAGGED\x10\x02\x12\x12\n" +
+	"\x0eCHARGE_CHARGED\x10\x03\x12\x13\n" +
+	"\x0fCHARGE_REFUNDED\x10\x04\"{\n" +
 	"\aPayment\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06worker\x18\x02 \x01(\fR\x06worker\x12\x16\n" +
@@ -2331,49 +2486,51 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_records_proto_rawDescData
 }
 
-var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0),    // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),         // 1: tombola.v1.Book.State
-	(Tally_Cause)(0),        // 2: tombola.v1.Tally.Cause
-	(*Rules)(nil),           // 3: tombola.v1.Rules
-	(*Account)(nil),         // 4: tombola.v1.Account
-	(*Profile)(nil),         // 5: tombola.v1.Profile
-	(*Channel)(nil),         // 6: tombola.v1.Channel
-	(*Limits)(nil),          // 7: tombola.v1.Limits
-	(*ChannelSettings)(nil), // 8: tombola.v1.ChannelSettings
-	(*Operator)(nil),        // 9: tombola.v1.Operator
-	(*Worker)(nil),          // 10: tombola.v1.Worker
-	(*Gateway)(nil),         // 11: tombola.v1.Gateway
-	(*Engine)(nil),          // 12: tombola.v1.Engine
-	(*Holder)(nil),          // 13: tombola.v1.Holder
-	(*Slice)(nil),           // 14: tombola.v1.Slice
-	(*Book)(nil),            // 15: tombola.v1.Book
-	(*Payment)(nil),         // 16: tombola.v1.Payment
-	(*Draw)(nil),            // 17: tombola.v1.Draw
-	(*Conviction)(nil),      // 18: tombola.v1.Conviction
-	(*Tally)(nil),           // 19: tombola.v1.Tally
-	(*Day)(nil),             // 20: tombola.v1.Day
-	(*Tally_Void)(nil),      // 21: tombola.v1.Tally.Void
+	(Book_Charge)(0),        // 2: tombola.v1.Book.Charge
+	(Tally_Cause)(0),        // 3: tombola.v1.Tally.Cause
+	(*Rules)(nil),           // 4: tombola.v1.Rules
+	(*Account)(nil),         // 5: tombola.v1.Account
+	(*Profile)(nil),         // 6: tombola.v1.Profile
+	(*Channel)(nil),         // 7: tombola.v1.Channel
+	(*Limits)(nil),          // 8: tombola.v1.Limits
+	(*ChannelSettings)(nil), // 9: tombola.v1.ChannelSettings
+	(*Operator)(nil),        // 10: tombola.v1.Operator
+	(*Worker)(nil),          // 11: tombola.v1.Worker
+	(*Gateway)(nil),         // 12: tombola.v1.Gateway
+	(*Engine)(nil),          // 13: tombola.v1.Engine
+	(*Holder)(nil),          // 14: tombola.v1.Holder
+	(*Slice)(nil),           // 15: tombola.v1.Slice
+	(*Book)(nil),            // 16: tombola.v1.Book
+	(*Payment)(nil),         // 17: tombola.v1.Payment
+	(*Draw)(nil),            // 18: tombola.v1.Draw
+	(*Conviction)(nil),      // 19: tombola.v1.Conviction
+	(*Tally)(nil),           // 20: tombola.v1.Tally
+	(*Day)(nil),             // 21: tombola.v1.Day
+	(*Tally_Void)(nil),      // 22: tombola.v1.Tally.Void
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	7,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	5,  // 1: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	8,  // 2: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	7,  // 3: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	8,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	6,  // 1: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	9,  // 2: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	8,  // 3: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
 	0,  // 4: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	14, // 5: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	15, // 5: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
 	1,  // 6: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	16, // 7: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	21, // 8: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	19, // 9: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	2,  // 10: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	17, // 7: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 8: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	22, // 9: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	20, // 10: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 11: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -2388,7 +2545,7 @@ func file_tombola_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

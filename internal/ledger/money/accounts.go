@@ -85,6 +85,7 @@ func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*
 		a.Deposit += r.Deposit
 		a.Reserve += r.Reserve
 		a.Funded += r.Deposit + r.Reserve
+		s.collectAdvance(a)
 		s.log(&pb.Change{Change: &pb.Change_FundAccount{FundAccount: r}})
 		s.feed.touch(a.Account)
 		return nil

@@ -86,10 +86,16 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 		Id: order.Id, Account: a.Name, Run: incarnation, Draw: order.Draw, State: pb.Book_STATE_ESCROWED,
 		Rerun: order.Rerun, FromReserve: order.Rerun && a.Deposit < order.Least,
 	}}
-	funds := a.source(b)
-	if *funds < order.Least {
-		return nil, nil
+	if s.since(version6) {
+		b.Charge = pb.Book_CHARGE_OPEN
 	}
+	if *a.source(b) < order.Least {
+		if !s.advanceTo(a, order) {
+			return nil, nil
+		}
+		b.FromReserve = false
+	}
+	funds := a.source(b)
 	shares := uint64(sharesPerGateway * max(len(s.present), plannedGateways))
 	if b.Rerun && !b.FromReserve {
 		shares *= rerunShrink
@@ -156,6 +162,7 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 func (s *state) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
 	*a.source(b) += b.Prize
+	s.collectAdvance(a)
 	s.log(&pb.Change{Change: &pb.Change_ReturnBook{ReturnBook: b.Id}})
 	s.feed.touch(a.Account)
 }
@@ -164,9 +171,12 @@ func (s *state) forget(b *book) {
 	s.unfile(b)
 	delete(s.books, ticket.BookID(b.Id))
 	if b.Payment != nil {
-		paidBy := s.workers[proof.Key(b.Payment.Worker)].paidBy
-		if paidBy[b.Account] -= b.Prize; paidBy[b.Account] == 0 {
-			delete(paidBy, b.Account)
-		}
+		s.workers[proof.Key(b.Payment.Worker)].forgetPrize(b)
+	}
+}
+
+func (w *worker) forgetPrize(b *book) {
+	if w.paidBy[b.payer()] -= b.Prize; w.paidBy[b.payer()] == 0 {
+		delete(w.paidBy, b.payer())
 	}
 }

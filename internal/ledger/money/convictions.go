@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"math"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -52,7 +51,7 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 		return nil, Refuse(Unmet, "the conviction of worker %x for this segment was overturned", w.Key)
 	}
 	convict := s.convicts[string(w.Key)]
-	convict.Standing, convict.Refunds = w.Standing, refunds(w)
+	convict.Standing, convict.Refunds = w.Standing, s.refunds(w)
 	c.Operator, c.Round, c.UnixMs = w.Operator, s.round, s.now
 	w.Standing = pb.Worker_STANDING_BANNED
 	if hold {
@@ -105,28 +104,38 @@ func (s *state) noteEvidence(w *worker, id []byte) bool {
 // refunds give accounts back what they paid a cheat, in proportion if the bond falls short.
 // Only half of the bond serves: a cheat could otherwise save it all by being its own customer.
 // They are worked out at the conviction, because the ledger forgets payments long before a hold ends.
-func refunds(w *worker) (all []*moneyv1.Convict_Refund) {
+func (s *state) refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 	var paid uint64
 	for _, amount := range w.paidBy {
 		paid += amount
 	}
 	pool := min(paid, w.Bond/2)
 	for _, name := range slices.Sorted(maps.Keys(w.paidBy)) {
-		high, low := bits.Mul64(w.paidBy[name], pool)
-		share, _ := bits.Div64(high, low, paid)
-		all = append(all, &moneyv1.Convict_Refund{Account: name, Amount: share})
+		refund := &moneyv1.Convict_Refund{Account: name, Amount: scale(w.paidBy[name], pool, paid)}
+		if s.since(version6) {
+			refund.Paid = w.paidBy[name]
+		}
+		all = append(all, refund)
 	}
 	return all
 }
 
 // forfeit pays the refunds and burns the rest of the bond. The ban is then for good.
 func (s *state) forfeit(c *pb.Conviction, w *worker) {
+	s.refundPrizesOf(w)
 	for _, refund := range s.convicts[string(w.Key)].Refunds {
 		// A redo can leave less of the bond than there was at the conviction.
-		a, amount := s.accounts[refund.Account], min(refund.Amount, w.Bond-c.Refunded)
+		amount := min(refund.Amount, w.Bond-c.Refunded)
+		c.Refunded += amount
+		if refund.Account == fundPayer {
+			s.fund.Balance += amount
+			s.fund.Forfeits += amount
+			continue
+		}
+		a := s.accounts[refund.Account]
 		a.Deposit += amount
 		a.Refunded += amount
-		c.Refunded += amount
+		s.collectAdvance(a)
 		s.feed.touch(a.Account)
 	}
 	delete(s.convicts, string(w.Key))

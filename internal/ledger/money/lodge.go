@@ -15,7 +15,7 @@ import (
 // Keeping them all would take gigabytes. So the first stub that is lodged for a round fixes that
 // round's seed, in secret, and of each book only the stub that covers the point is kept.
 
-// MaxStubs bounds one LodgeRequest.
+// MaxStubs bounds the stubs of all kinds in one LodgeRequest.
 const MaxStubs = 10_000
 
 // checkStubs refuses winners and losers alike. It passes those of an unknown book or worker,
@@ -24,14 +24,17 @@ func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
 	if err := s.checkIncarnation(gateway, r.GetRun()); err != nil {
 		return err
 	}
-	if len(r.Stubs) > MaxStubs {
-		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", len(r.Stubs), MaxStubs)
+	all := slices.Concat(r.Stubs, r.Charges, r.Flagged)
+	if len(all) > MaxStubs {
+		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", len(all), MaxStubs)
 	}
 	for _, stub := range r.Stubs {
 		if err := checkKey("worker", stub.GetWorker()); err != nil {
 			return err
 		}
-		if b := s.book(stub.Book); b != nil && (!bytes.Equal(b.Run, r.Run) || !sliceOf(stub).Within(ticket.Amount(b.Prize))) {
+	}
+	for _, stub := range all {
+		if b := s.book(stub.GetBook()); b != nil && (!bytes.Equal(b.Run, r.Run) || !sliceOf(stub).Within(ticket.Amount(b.Prize))) {
 			return Refuse(Invalid, "a stub is not this run's part of book %x", b.Id)
 		}
 	}
@@ -47,13 +50,19 @@ func (m *Machine) DropLosers(r *pb.LodgeRequest) {
 		b := m.book(stub.GetBook())
 		return b != nil && m.loses(b, stub)
 	})
+	changesNothing := func(stub *pb.Stub) bool {
+		b := m.book(stub.GetBook())
+		return b != nil && (!b.awaitsCharge() || m.missesPoint(b, stub))
+	}
+	r.Charges, r.Flagged = slices.DeleteFunc(r.Charges, changesNothing), slices.DeleteFunc(r.Flagged, changesNothing)
 }
 
-// loses is false while the book's seed is open.
 func (s *state) loses(b *book, stub *pb.Stub) bool {
-	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() {
-		return true
-	}
+	return b.State != pb.Book_STATE_ESCROWED || b.isHeld() || s.missesPoint(b, stub)
+}
+
+// missesPoint is false while the book's seed is open.
+func (s *state) missesPoint(b *book, stub *pb.Stub) bool {
 	if b.Draw <= s.round {
 		return !sliceOf(stub).Covers(s.point(b))
 	}
@@ -76,6 +85,8 @@ func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
 			b.winner = stub
 		}
 	}
+	s.charge(l.Request.Flagged, pb.Book_CHARGE_FLAGGED, l.Entropy)
+	s.charge(l.Request.Charges, pb.Book_CHARGE_CHARGED, l.Entropy)
 	return &pb.LodgeResponse{}
 }
 

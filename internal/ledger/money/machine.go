@@ -55,6 +55,8 @@ type state struct {
 	// sealed holds the seeds of rounds to come that are fixed already. No read may show or depend on them.
 	sealed map[uint64]ticket.Seed
 
+	fund fund
+
 	accounts  map[string]*account
 	channels  map[string]*pb.Channel
 	operators map[string]*operator
@@ -91,6 +93,7 @@ type state struct {
 func newState() state {
 	return state{
 		format:    version5,
+		fund:      newFund(),
 		sealed:    map[uint64]ticket.Seed{},
 		accounts:  map[string]*account{},
 		channels:  map[string]*pb.Channel{},
@@ -194,6 +197,10 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.withdrawFunds(cmd.Caller, c.WithdrawFunds)
 	case *moneyv1.Command_UpdateAccount:
 		return s.updateAccount(cmd.Caller, c.UpdateAccount)
+	case *moneyv1.Command_UpdateFund:
+		return s.updateFund(cmd.Caller, c.UpdateFund)
+	case *moneyv1.Command_ReviewRefunds:
+		return s.reviewRefunds(cmd.Caller, c.ReviewRefunds)
 	case *moneyv1.Command_CreateChannel:
 		return s.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:

@@ -56,6 +56,8 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		}
 	case *moneyv1.Command_WithdrawFunds:
 		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
+	case *moneyv1.Command_ReviewRefunds:
+		_, err = s.accountFor(caller, c.ReviewRefunds.Account, ownerOrAdmin)
 	case *moneyv1.Command_CreateChannel:
 		err = s.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
 		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings))

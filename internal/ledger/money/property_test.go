@@ -126,7 +126,7 @@ func checkConvictions(t *rapid.T, all *pb.InspectResponse) {
 	for _, a := range all.Accounts {
 		refunded -= a.Refunded
 	}
-	require.Equal(t, []uint64{all.Burnt, 0, 0}, []uint64{burnt, refunded, heldWins})
+	require.Equal(t, []uint64{all.Burnt, 0, 0}, []uint64{burnt, refunded - all.Fund.Forfeits, heldWins})
 }
 
 func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
@@ -160,6 +160,7 @@ func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 func (s *story) check(t *rapid.T) {
 	all := s.inspect()
 	checkConvictions(t, all)
+	checkFund(t, all)
 	possible := map[string]uint64{}
 	for _, b := range all.Books {
 		if b.State == pb.Book_STATE_ESCROWED {
@@ -170,12 +171,12 @@ func (s *story) check(t *rapid.T) {
 		}
 	}
 	var paid, won, receipts uint64
-	held := all.Burnt
+	held := all.Burnt + all.Fund.Balance + all.Fund.Withdrawn
 	for _, a := range all.Accounts {
 		require.LessOrEqual(t, max(a.Deposit, a.Reserve, a.Escrow, a.Unlocking), all.Funded, "a balance went below zero")
 		require.Equal(t, possible[a.Name], a.Escrow, "possible payout equals escrow")
 		own := a.Deposit + a.Reserve + a.Escrow + a.Unlocking + a.Withdrawn
-		require.Equal(t, a.Funded+a.Refunded, own+a.Paid)
+		require.Equal(t, a.Funded+a.Refunded+a.Repaid+a.Advanced, own+a.Paid)
 		require.LessOrEqual(t, a.Refunded, a.Paid, "nobody gains from a conviction")
 		held, paid = held+own, paid+a.Paid
 	}
@@ -219,6 +220,7 @@ func TestRandomCommandsKeepEveryInvariant(t *testing.T) {
 				"redeem":  s.redeemOne,
 				"restore": restore,
 				"judge":   s.judge,
+				"fund":    s.useFund,
 				"other":   func(t *rapid.T) { s.do(s.anyOtherChange(t)) },
 				"advance": func(t *rapid.T) { s.advance(rapid.Uint64Range(1, 8).Draw(t, "rounds")) },
 				"void": func(t *rapid.T) {
@@ -251,6 +253,7 @@ func TestAMachineRestoredAfterAnyCommandGoesOnLikeTheOthers(t *testing.T) {
 			"lodge":   s.lodgeOne,
 			"redeem":  s.redeemOne,
 			"judge":   s.judge,
+			"fund":    s.useFund,
 			"other":   func(t *rapid.T) { s.do(s.anyOtherChange(t)) },
 			"advance": func(*rapid.T) { s.advance(1) },
 		})

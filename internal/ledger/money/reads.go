@@ -217,6 +217,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
 			Revoked:  m.allRevoked(),
 			Engines:  m.allEngines(),
+			Fund:     m.fund.Fund,
 		}
 		for _, name := range keys(m.accounts) {
 			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)
@@ -240,11 +241,13 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 	reply.Channels, reply.Convictions = channels, convictions
 	drawn := map[uint64][]byte{}
 	for _, due := range books {
-		reply.Books = append(reply.Books, due.Books...)
 		for _, b := range due.Books {
 			if b.Draw <= reply.Round {
 				drawn[b.Draw] = seedOf(b, seeds, reply.Round)
+			} else {
+				b = hideCharge(b)
 			}
+			reply.Books = append(reply.Books, b)
 		}
 	}
 	for _, round := range keys(drawn) {

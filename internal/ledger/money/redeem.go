@@ -86,6 +86,9 @@ func (s *state) award(b *book, w *worker, offset uint64) {
 	wasHeld := b.isHeld()
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
+	if b.awaitsCharge() {
+		s.refile(b, s.round+ChargeRounds(s.rules))
+	}
 	o := s.operators[w.Operator]
 	o.Balance += b.Prize
 	today := s.today(o)

@@ -228,6 +228,7 @@ func (c *chronicle) work() {
 		order.Draw, order.Rerun = order.Draw+dice.Uint64N(8), dice.IntN(3) == 0
 		if book := c.buy("g0", order); book != nil {
 			c.books = append(c.books, book)
+			c.mark(pb.Book_CHARGE_CHARGED, stub(book, worker, 0, uint64(book.Prize)))
 		}
 	case n < 9 && len(c.books) > 0:
 		switch book := pick(dice, c.books[max(len(c.books)-4, 0):]...); n {

@@ -65,6 +65,7 @@ func (s *state) settleDue() {
 			}
 		}
 	}
+	s.repayCreditors()
 	if s.lineage.DeferredFrom > 0 {
 		s.lineage.DeferredFrom = 0
 		s.keepLateSeeds()
@@ -87,6 +88,8 @@ func (s *state) keepLateSeeds() {
 // visit takes a book that is due to its next stage.
 func (s *state) visit(b *book) {
 	switch {
+	case b.State == pb.Book_STATE_PAID && b.awaitsCharge():
+		s.refundPrize(b)
 	case b.State != pb.Book_STATE_ESCROWED:
 		s.forget(b)
 	case b.isHeld() || b.Draw < b.dueRound && b.winner == nil && !b.AwaitsVoids || b.isVoid(s.point(b)):

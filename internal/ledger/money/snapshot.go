@@ -35,6 +35,9 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	if m.upgraded {
 		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
 	}
+	if m.format >= version6 {
+		live.Fund = m.fund.Fund
+	}
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
@@ -156,6 +159,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.forgetting[f.Name] = f.Below
 	}
 	s.findDebtors()
+	s.restoreFund(snap.Fund)
 	s.countActive()
 	for _, runs := range snap.Runs {
 		s.gateways[runs.Gateway].incarnations = runs.Runs
@@ -166,7 +170,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 			s.books[ticket.BookID(b.Id)] = b
 			s.file(b, due.Round)
 			if b.Payment != nil {
-				s.workers[proof.Key(b.Payment.Worker)].paidBy[b.Account] += b.Prize
+				s.workers[proof.Key(b.Payment.Worker)].paidBy[b.payer()] += b.Prize
 			}
 		}
 	}

@@ -186,11 +186,12 @@ func claim(book *ticket.Book, worker string, offset, size ticket.Amount) *moneyv
 	return money.Claim(t, book.Gateway)
 }
 
-// pay has an account pay a worker a prize.
+// pay has an account pay a worker a prize, for a job that was listed.
 func (w *world) pay(account, worker string, prize uint64) {
 	book := w.buy("g0", w.order(account, prize, prize))
 	w.advance(1)
 	w.must(nil, claim(book, worker, 0, book.Prize))
+	w.mark(pb.Book_CHARGE_CHARGED, stub(book, worker, 0, prize))
 }
 
 func (w *world) convict(worker string) *pb.Conviction {

@@ -62,6 +62,8 @@ type Command struct {
 	//	*Command_ReleaseWithdrawals
 	//	*Command_Backup
 	//	*Command_Forget
+	//	*Command_UpdateFund
+	//	*Command_ReviewRefunds
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -386,6 +388,24 @@ func (x *Command) GetForget() *Forget {
 	return nil
 }
 
+func (x *Command) GetUpdateFund() *v1.UpdateFundRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_UpdateFund); ok {
+			return x.UpdateFund
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReviewRefunds() *v1.ReviewRefundsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_ReviewRefunds); ok {
+			return x.ReviewRefunds
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -513,6 +533,15 @@ type Command_Forget struct {
 	Forget *Forget `protobuf:"bytes,35,opt,name=forget,proto3,oneof"`
 }
 
+type Command_UpdateFund struct {
+	// Since version 6.
+	UpdateFund *v1.UpdateFundRequest `protobuf:"bytes,60,opt,name=update_fund,json=updateFund,proto3,oneof"`
+}
+
+type Command_ReviewRefunds struct {
+	ReviewRefunds *v1.ReviewRefundsRequest `protobuf:"bytes,61,opt,name=review_refunds,json=reviewRefunds,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -570,6 +599,10 @@ func (*Command_ReleaseWithdrawals) isCommand_Change() {}
 func (*Command_Backup) isCommand_Change() {}
 
 func (*Command_Forget) isCommand_Change() {}
+
+func (*Command_UpdateFund) isCommand_Change() {}
+
+func (*Command_ReviewRefunds) isCommand_Change() {}
 
 // Forget frees the names that their playlist groups have dropped, and drops the records of more deleted channels if there are too many.
 type Forget struct {
@@ -995,8 +1028,10 @@ type Snapshot struct {
 	FirstEnds uint32 `protobuf:"varint,31,opt,name=first_ends,json=firstEnds,proto3" json:"first_ends,omitempty"`
 	// The newest version of a record that is forgotten.
 	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since version 6.
+	Fund          *v1.Fund `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1188,6 +1223,13 @@ func (x *Snapshot) GetForgottenVersion() uint64 {
 		return x.ForgottenVersion
 	}
 	return 0
+}
+
+func (x *Snapshot) GetFund() *v1.Fund {
+	if x != nil {
+		return x.Fund
+	}
+	return nil
 }
 
 // A Lineage says which changes of which change logs a ledger has.
@@ -1957,9 +1999,12 @@ func (x *Lineage_Stamp) GetSerial() uint64 {
 }
 
 type Convict_Refund struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means the network's fund.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount  uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Since version 6: the prizes of which amount is a share.
+	Paid          uint64 `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2004,6 +2049,13 @@ func (x *Convict_Refund) GetAccount() string {
 func (x *Convict_Refund) GetAmount() uint64 {
 	if x != nil {
 		return x.Amount
+	}
+	return 0
+}
+
+func (x *Convict_Refund) GetPaid() uint64 {
+	if x != nil {
+		return x.Paid
 	}
 	return 0
 }
@@ -2083,7 +2135,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x96\x0f\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xa3\x10\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2119,7 +2171,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04redo\x18\x1b \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
 	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawals\x123\n" +
 	"\x06backup\x18\x1d \x01(\v2\x19.tombola.v1.BackupRequestH\x00R\x06backup\x122\n" +
-	"\x06forget\x18# \x01(\v2\x18.tombola.money.v1.ForgetH\x00R\x06forgetB\b\n" +
+	"\x06forget\x18# \x01(\v2\x18.tombola.money.v1.ForgetH\x00R\x06forget\x12@\n" +
+	"\vupdate_fund\x18< \x01(\v2\x1d.tombola.v1.UpdateFundRequestH\x00R\n" +
+	"updateFund\x12I\n" +
+	"\x0ereview_refunds\x18= \x01(\v2 .tombola.v1.ReviewRefundsRequestH\x00R\rreviewRefundsB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
 	"\x04gone\x18\x01 \x03(\v2\x1c.tombola.money.v1.ForgettingR\x04gone\"6\n" +
@@ -2145,7 +2200,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xe4\a\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\x8a\b\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2173,7 +2228,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"forgetting\x12\x1d\n" +
 	"\n" +
 	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
-	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\"\xac\x06\n" +
+	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\x12$\n" +
+	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2198,15 +2254,16 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1f.tombola.money.v1.Lineage.StampR\x05value:\x028\x01\x1aV\n" +
 	"\x10LastChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01\"\xee\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01\"\x82\x02\n" +
 	"\aConvict\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
 	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
 	"\bstanding\x18\x03 \x01(\x0e2\x1b.tombola.v1.Worker.StandingR\bstanding\x12\x1a\n" +
-	"\bevidence\x18\x04 \x03(\fR\bevidence\x1a:\n" +
+	"\bevidence\x18\x04 \x03(\fR\bevidence\x1aN\n" +
 	"\x06Refund\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xcb\x02\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
+	"\x04paid\x18\x03 \x01(\x04R\x04paid\"\xcb\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -2303,21 +2360,24 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.RedoRequest)(nil),               // 43: tombola.v1.RedoRequest
 	(*v1.ReleaseWithdrawalsRequest)(nil), // 44: tombola.v1.ReleaseWithdrawalsRequest
 	(*v1.BackupRequest)(nil),             // 45: tombola.v1.BackupRequest
-	(*v1.JoinWorkerRequest)(nil),         // 46: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 47: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 48: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 49: tombola.v1.Stub
-	(*v1.Life)(nil),                      // 50: tombola.v1.Life
-	(*v1.Change)(nil),                    // 51: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 52: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 53: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 54: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 55: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 56: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 57: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 58: tombola.v1.Day
-	(*v1.Book)(nil),                      // 59: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 60: tombola.v1.LastChange
+	(*v1.UpdateFundRequest)(nil),         // 46: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 47: tombola.v1.ReviewRefundsRequest
+	(*v1.JoinWorkerRequest)(nil),         // 48: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 49: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 50: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 51: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 52: tombola.v1.Fund
+	(*v1.Life)(nil),                      // 53: tombola.v1.Life
+	(*v1.Change)(nil),                    // 54: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 55: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 56: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 57: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 58: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 59: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 60: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 61: tombola.v1.Day
+	(*v1.Book)(nil),                      // 62: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 63: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2350,50 +2410,53 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	44, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
 	45, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	2,  // 30: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	46, // 31: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	47, // 32: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	48, // 33: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	22, // 34: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	11, // 35: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	12, // 36: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	13, // 37: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	14, // 38: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	15, // 39: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	34, // 40: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	16, // 41: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	23, // 42: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	49, // 43: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	10, // 44: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	16, // 45: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	9,  // 46: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 47: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	50, // 48: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	50, // 49: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	18, // 50: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	15, // 51: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 52: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	51, // 53: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	20, // 54: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	52, // 55: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	53, // 56: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 57: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	54, // 58: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	55, // 59: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	56, // 60: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 61: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	57, // 62: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	58, // 63: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 64: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	59, // 65: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 66: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	60, // 67: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 68: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	46, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	47, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	2,  // 32: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	48, // 33: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	49, // 34: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	50, // 35: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	22, // 36: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	11, // 37: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	12, // 38: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	13, // 39: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	14, // 40: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	15, // 41: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	34, // 42: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	16, // 43: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	23, // 44: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	51, // 45: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	10, // 46: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	16, // 47: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	9,  // 48: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 49: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	52, // 50: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	53, // 51: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	53, // 52: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	18, // 53: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	15, // 54: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	19, // 55: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	54, // 56: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	20, // 57: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	55, // 58: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	56, // 59: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 60: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	57, // 61: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	58, // 62: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	59, // 63: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 64: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	60, // 65: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	61, // 66: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 67: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	62, // 68: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 69: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	63, // 70: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 71: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2431,6 +2494,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_ReleaseWithdrawals)(nil),
 		(*Command_Backup)(nil),
 		(*Command_Forget)(nil),
+		(*Command_UpdateFund)(nil),
+		(*Command_ReviewRefunds)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[11].OneofWrappers = []any{

@@ -54,6 +54,14 @@ const (
 	// LedgerServiceListAccountsProcedure is the fully-qualified name of the LedgerService's
 	// ListAccounts RPC.
 	LedgerServiceListAccountsProcedure = "/tombola.v1.LedgerService/ListAccounts"
+	// LedgerServiceGetFundProcedure is the fully-qualified name of the LedgerService's GetFund RPC.
+	LedgerServiceGetFundProcedure = "/tombola.v1.LedgerService/GetFund"
+	// LedgerServiceUpdateFundProcedure is the fully-qualified name of the LedgerService's UpdateFund
+	// RPC.
+	LedgerServiceUpdateFundProcedure = "/tombola.v1.LedgerService/UpdateFund"
+	// LedgerServiceReviewRefundsProcedure is the fully-qualified name of the LedgerService's
+	// ReviewRefunds RPC.
+	LedgerServiceReviewRefundsProcedure = "/tombola.v1.LedgerService/ReviewRefunds"
 	// LedgerServiceCreateChannelProcedure is the fully-qualified name of the LedgerService's
 	// CreateChannel RPC.
 	LedgerServiceCreateChannelProcedure = "/tombola.v1.LedgerService/CreateChannel"
@@ -150,6 +158,12 @@ type LedgerServiceClient interface {
 	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
+	// Admin.
+	GetFund(context.Context, *v1.GetFundRequest) (*v1.GetFundResponse, error)
+	// Admin. Money that is added first repays what is owed and approved.
+	UpdateFund(context.Context, *v1.UpdateFundRequest) (*v1.Fund, error)
+	// Admin.
+	ReviewRefunds(context.Context, *v1.ReviewRefundsRequest) (*v1.Account, error)
 	// The account's owner, or admin. The delegation is the owner's in either case.
 	// A name that was deleted needs a stream key with which it was not created before.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
@@ -273,6 +287,24 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListAccountsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+			connect.WithClientOptions(opts...),
+		),
+		getFund: connect.NewClient[v1.GetFundRequest, v1.GetFundResponse](
+			httpClient,
+			baseURL+LedgerServiceGetFundProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetFund")),
+			connect.WithClientOptions(opts...),
+		),
+		updateFund: connect.NewClient[v1.UpdateFundRequest, v1.Fund](
+			httpClient,
+			baseURL+LedgerServiceUpdateFundProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdateFund")),
+			connect.WithClientOptions(opts...),
+		),
+		reviewRefunds: connect.NewClient[v1.ReviewRefundsRequest, v1.Account](
+			httpClient,
+			baseURL+LedgerServiceReviewRefundsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ReviewRefunds")),
 			connect.WithClientOptions(opts...),
 		),
 		createChannel: connect.NewClient[v1.CreateChannelRequest, v1.Channel](
@@ -473,6 +505,9 @@ type ledgerServiceClient struct {
 	withdrawFunds      *connect.Client[v1.WithdrawFundsRequest, v1.Account]
 	updateAccount      *connect.Client[v1.UpdateAccountRequest, v1.Account]
 	listAccounts       *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	getFund            *connect.Client[v1.GetFundRequest, v1.GetFundResponse]
+	updateFund         *connect.Client[v1.UpdateFundRequest, v1.Fund]
+	reviewRefunds      *connect.Client[v1.ReviewRefundsRequest, v1.Account]
 	createChannel      *connect.Client[v1.CreateChannelRequest, v1.Channel]
 	updateChannel      *connect.Client[v1.UpdateChannelRequest, v1.Channel]
 	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
@@ -563,6 +598,33 @@ func (c *ledgerServiceClient) UpdateAccount(ctx context.Context, req *v1.UpdateA
 // ListAccounts calls tombola.v1.LedgerService.ListAccounts.
 func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
 	response, err := c.listAccounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetFund calls tombola.v1.LedgerService.GetFund.
+func (c *ledgerServiceClient) GetFund(ctx context.Context, req *v1.GetFundRequest) (*v1.GetFundResponse, error) {
+	response, err := c.getFund.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateFund calls tombola.v1.LedgerService.UpdateFund.
+func (c *ledgerServiceClient) UpdateFund(ctx context.Context, req *v1.UpdateFundRequest) (*v1.Fund, error) {
+	response, err := c.updateFund.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReviewRefunds calls tombola.v1.LedgerService.ReviewRefunds.
+func (c *ledgerServiceClient) ReviewRefunds(ctx context.Context, req *v1.ReviewRefundsRequest) (*v1.Account, error) {
+	response, err := c.reviewRefunds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -864,6 +926,12 @@ type LedgerServiceHandler interface {
 	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
+	// Admin.
+	GetFund(context.Context, *v1.GetFundRequest) (*v1.GetFundResponse, error)
+	// Admin. Money that is added first repays what is owed and approved.
+	UpdateFund(context.Context, *v1.UpdateFundRequest) (*v1.Fund, error)
+	// Admin.
+	ReviewRefunds(context.Context, *v1.ReviewRefundsRequest) (*v1.Account, error)
 	// The account's owner, or admin. The delegation is the owner's in either case.
 	// A name that was deleted needs a stream key with which it was not created before.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
@@ -983,6 +1051,24 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListAccountsProcedure,
 		svc.ListAccounts,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetFundHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetFundProcedure,
+		svc.GetFund,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetFund")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdateFundHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdateFundProcedure,
+		svc.UpdateFund,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdateFund")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceReviewRefundsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceReviewRefundsProcedure,
+		svc.ReviewRefunds,
+		connect.WithSchema(ledgerServiceMethods.ByName("ReviewRefunds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceCreateChannelHandler := connect.NewUnaryHandlerSimple(
@@ -1187,6 +1273,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceUpdateAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceListAccountsProcedure:
 			ledgerServiceListAccountsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetFundProcedure:
+			ledgerServiceGetFundHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdateFundProcedure:
+			ledgerServiceUpdateFundHandler.ServeHTTP(w, r)
+		case LedgerServiceReviewRefundsProcedure:
+			ledgerServiceReviewRefundsHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateChannelProcedure:
 			ledgerServiceCreateChannelHandler.ServeHTTP(w, r)
 		case LedgerServiceUpdateChannelProcedure:
@@ -1284,6 +1376,18 @@ func (UnimplementedLedgerServiceHandler) UpdateAccount(context.Context, *v1.Upda
 
 func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListAccounts is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetFund(context.Context, *v1.GetFundRequest) (*v1.GetFundResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetFund is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdateFund(context.Context, *v1.UpdateFundRequest) (*v1.Fund, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.UpdateFund is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ReviewRefunds(context.Context, *v1.ReviewRefundsRequest) (*v1.Account, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ReviewRefunds is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error) {

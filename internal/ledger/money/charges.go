@@ -1,0 +1,112 @@
+package money
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An account pays every prize first. It bears one only if a gateway charges the winning ticket, which it does once the job is listed.
+// Any other prize is refunded. So a gateway that dies, freezes or loses a race needs no case here. See journal/decisions/money/fund.md.
+
+// fundPayer stands for the network's fund where an account's name is expected. No account has an empty name.
+const fundPayer = ""
+
+// ChargeRounds is how long after its payment a prize waits for its charge. The book is remembered at least that long.
+func ChargeRounds(r *pb.Rules) uint64 { return min(r.GetBookRounds(), r.GetReceiptRounds()) }
+
+func (b *book) awaitsCharge() bool {
+	return b.State != pb.Book_STATE_RETURNED && (b.Charge == pb.Book_CHARGE_OPEN || b.Charge == pb.Book_CHARGE_FLAGGED)
+}
+
+// payer is who gets a share of the winner's bond, if that is forfeited.
+func (b *book) payer() string {
+	if b.Charge == pb.Book_CHARGE_REFUNDED {
+		return fundPayer
+	}
+	return b.Account
+}
+
+// hideCharge is for a book that is not drawn yet, whose charge would tell which tickets can win.
+func hideCharge(b *pb.Book) *pb.Book {
+	if b.Charge == pb.Book_CHARGE_CHARGED || b.Charge == pb.Book_CHARGE_FLAGGED {
+		b = proto.CloneOf(b)
+		b.Charge = pb.Book_CHARGE_OPEN
+	}
+	return b
+}
+
+// charge marks the books whose winning tickets are among the stubs.
+func (s *state) charge(stubs []*pb.Stub, mark pb.Book_Charge, entropy []byte) {
+	for _, stub := range stubs {
+		b := s.book(stub.Book)
+		if b == nil || !b.awaitsCharge() {
+			continue
+		}
+		s.seal(b.Draw, entropy)
+		if !s.missesPoint(b, stub) {
+			s.mark(b, mark)
+		}
+	}
+}
+
+// mark sets a book's charge. A paid book whose charge is final has only to be forgotten.
+func (s *state) mark(b *book, charge pb.Book_Charge) {
+	b.edit()
+	b.Charge = charge
+	if b.Payment != nil && !b.awaitsCharge() {
+		s.refile(b, b.Payment.Round+s.rules.ReceiptRounds)
+	}
+}
+
+// refundPrize makes the fund the payer of a prize that nobody has charged.
+func (s *state) refundPrize(b *book) {
+	a, w := s.accounts[b.Account], s.workers[proof.Key(b.Payment.Worker)]
+	s.owe(a, b, s.approvedPart(a, b, w))
+	w.forgetPrize(b)
+	s.mark(b, pb.Book_CHARGE_REFUNDED)
+	w.paidBy[fundPayer] += b.Prize
+	if convict := s.convicts[string(w.Key)]; convict != nil {
+		moveShareToFund(convict, b)
+	}
+}
+
+// refundPrizesOf comes before a forfeit. An account could otherwise get a share of the bond for a prize, and then all of that prize.
+func (s *state) refundPrizesOf(w *worker) {
+	for _, round := range keys(s.due) {
+		if round > s.round+ChargeRounds(s.rules) {
+			break
+		}
+		for _, b := range slices.Clone(s.due[round]) {
+			if b.awaitsCharge() && bytes.Equal(b.Payment.GetWorker(), w.Key) {
+				s.refundPrize(b)
+			}
+		}
+	}
+}
+
+// moveShareToFund gives the fund the share of a held bond that was set aside for a prize.
+func moveShareToFund(convict *moneyv1.Convict, b *book) {
+	i := slices.IndexFunc(convict.Refunds, func(r *moneyv1.Convict_Refund) bool { return r.Account == b.Account && r.Paid >= b.Prize })
+	if i < 0 {
+		return
+	}
+	from := convict.Refunds[i]
+	share := scale(from.Amount, b.Prize, from.Paid)
+	from.Amount -= share
+	from.Paid -= b.Prize
+	convict.Refunds = append(convict.Refunds, &moneyv1.Convict_Refund{Account: fundPayer, Amount: share, Paid: b.Prize})
+}
+
+// scale returns amount × part / whole. The part must be at most the whole.
+func scale(amount, part, whole uint64) uint64 {
+	high, low := bits.Mul64(amount, part)
+	scaled, _ := bits.Div64(high, low, whole)
+	return scaled
+}

@@ -1,0 +1,213 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+// The fund pays refunds and advances only out of what it holds, so all that can be paid out has still been put in.
+
+const (
+	fundScope = "the fund"
+	// maxFundAccounts bounds the accounts in one reply.
+	maxFundAccounts = 1000
+)
+
+type fund struct {
+	*pb.Fund
+	// creditors holds the accounts whose approved refunds wait for money.
+	creditors map[string]*account
+}
+
+// newFund has the limits that a log of version 6 begins with, so they cannot change without a new version.
+func newFund() fund {
+	limits := &pb.FundLimits{MaxRate: new(uint32(200)), SharePercent: new(uint32(10)), Allowance: new(uint64(1_000_000)), MaxAdvance: new(uint64(20_000))}
+	return fund{Fund: &pb.Fund{Limits: limits}, creditors: map[string]*account{}}
+}
+
+func (s *state) restoreFund(stored *pb.Fund) {
+	s.fund.Fund = cmp.Or(stored, s.fund.Fund)
+	for name, a := range s.accounts {
+		if a.Owed > a.Unapproved {
+			s.fund.creditors[name] = a
+		}
+	}
+}
+
+// Fund returns the fund, and the accounts that it owes or has advanced anything.
+func (m *Machine) Fund() (*pb.GetFundResponse, error) {
+	return read(m, func() (*pb.GetFundResponse, error) {
+		var accounts []*pb.Account
+		for _, a := range m.accounts {
+			if a.Owed > 0 || a.Advanced > 0 {
+				accounts = append(accounts, a.Account)
+			}
+		}
+		slices.SortFunc(accounts, func(a, b *pb.Account) int { return cmp.Or(cmp.Compare(b.Owed, a.Owed), cmp.Compare(a.Name, b.Name)) })
+		return &pb.GetFundResponse{Fund: m.fund.Fund, Accounts: accounts[:min(len(accounts), maxFundAccounts)]}, nil
+	})
+}
+
+// FundTotals is cheap.
+func (m *Machine) FundTotals() *pb.Fund {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return proto.CloneOf(m.fund.Fund)
+}
+
+func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb.Fund, error) {
+	f := s.fund
+	return f.Fund, s.transfer(caller, inward, fundScope, r, func() error {
+		switch {
+		case r.Add == 0 && r.Withdraw == 0 && proto.Size(r.Limits) == 0:
+			return Refuse(Invalid, "the request changes nothing; give an amount above 0, or a limit")
+		case r.Limits.GetSharePercent() > 100:
+			return Refuse(Invalid, "share_percent is %d; it must be from 0 to 100", r.Limits.GetSharePercent())
+		case max(r.Limits.GetAllowance(), r.Limits.GetMaxAdvance()) > maxFunded:
+			return Refuse(Invalid, "allowance and max_advance must be at most %d", uint64(maxFunded))
+		case r.Withdraw > f.Balance:
+			return Refuse(Unmet, "the fund has %d, so %d cannot be withdrawn", f.Balance, r.Withdraw)
+		case r.Withdraw > 0 && s.paused():
+			return errHeld
+		}
+		if r.Add > 0 {
+			if err := s.bringIn(r.Add); err != nil {
+				return err
+			}
+		}
+		f.Balance = f.Balance + r.Add - r.Withdraw
+		f.Funded += r.Add
+		f.Withdrawn += r.Withdraw
+		proto.Merge(f.Limits, r.Limits)
+		s.repayCreditors()
+		return nil
+	})
+}
+
+func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
+	a := s.accounts[r.Account]
+	return a.Account, s.once(caller, a.scope(), r, func() error {
+		switch {
+		case r.Approve == 0 && r.Deny == 0 && r.Trusted == nil:
+			return Refuse(Invalid, "the request changes nothing; give an amount to approve or deny, or say whether the account is trusted")
+		case r.Approve > a.Unapproved || r.Deny > a.Unapproved-r.Approve:
+			return Refuse(Unmet, "only %d of what account %q is owed waits for approval", a.Unapproved, a.Name)
+		}
+		if r.Trusted != nil {
+			a.Trusted = *r.Trusted
+		}
+		a.Unapproved -= r.Approve + r.Deny
+		s.fund.Unapproved -= r.Approve + r.Deny
+		a.Owed -= r.Deny
+		s.fund.Owed -= r.Deny
+		a.Denied += r.Deny
+		s.fund.Denied += r.Deny
+		a.OwedToReserve = min(a.OwedToReserve, a.Owed)
+		s.repay(a)
+		return nil
+	})
+}
+
+// approvedPart returns how much of a prize may be refunded without asking staff, and counts that against the account's limit.
+func (s *state) approvedPart(a *account, b *book, w *worker) uint64 {
+	if a.Trusted {
+		return b.Prize
+	}
+	if b.Charge == pb.Book_CHARGE_FLAGGED {
+		return 0
+	}
+	limits, part := s.fund.Limits, b.Prize
+	if rate, most := s.highestRate(w), uint64(limits.GetMaxRate()); rate > most {
+		part = scale(part, most, rate)
+	}
+	charged := a.Paid - a.Repaid - a.Owed - a.Denied - b.Prize
+	allowed := limits.GetAllowance() + scale(charged, uint64(limits.GetSharePercent()), 100)
+	part = min(part, allowed-min(allowed, a.ApprovedByLimits))
+	a.ApprovedByLimits += part
+	return part
+}
+
+// highestRate goes by the bond too. That never shrinks with the rate, so a worker cannot hide what it asked by asking less since.
+func (s *state) highestRate(w *worker) uint64 {
+	return max(uint64(w.Rate), w.Bond/Bond(s.rules, ticket.Rate(1)))
+}
+
+// owe adds a book's prize to what its account is owed, and repays what it can.
+func (s *state) owe(a *account, b *book, approved uint64) {
+	a.Owed += b.Prize
+	s.fund.Owed += b.Prize
+	a.Unapproved += b.Prize - approved
+	s.fund.Unapproved += b.Prize - approved
+	if b.FromReserve {
+		a.OwedToReserve += b.Prize
+	}
+	s.repay(a)
+}
+
+func (s *state) repayCreditors() {
+	if s.fund.Balance == 0 {
+		return
+	}
+	for _, name := range keys(s.fund.creditors) {
+		if s.fund.Balance > 0 {
+			s.repay(s.fund.creditors[name])
+		}
+	}
+}
+
+// repay pays as much of an account's approved refunds as the fund has.
+func (s *state) repay(a *account) {
+	amount := min(a.Owed-a.Unapproved, s.fund.Balance)
+	toReserve := min(amount, a.OwedToReserve)
+	s.fund.Balance -= amount
+	s.fund.Repaid += amount
+	s.fund.Owed -= amount
+	a.Repaid += amount
+	a.Owed -= amount
+	a.OwedToReserve -= toReserve
+	a.Reserve += toReserve
+	a.Deposit += amount - toReserve
+	s.collectAdvance(a)
+	if a.Owed > a.Unapproved {
+		s.fund.creditors[a.Name] = a
+	} else {
+		delete(s.fund.creditors, a.Name)
+	}
+	s.feed.touch(a.Account)
+}
+
+// advanceTo brings a dry account's deposit up to the price of a result that was handed in late, and reports whether it did.
+// It is a loan, or an account could run dry on purpose and have the fund pay its own workers, again after each funding.
+func (s *state) advanceTo(a *account, order *pb.BuyBooksRequest_Order) bool {
+	w, err := s.worker(order.LateWorker)
+	if err != nil {
+		return false
+	}
+	lacking, limits := order.Least-a.Deposit, s.fund.Limits
+	if lacking > s.fund.Balance {
+		return false
+	}
+	if !a.Trusted && (a.Advanced+lacking > limits.GetMaxAdvance() || s.highestRate(w) > uint64(limits.GetMaxRate())) {
+		return false
+	}
+	s.fund.Balance -= lacking
+	s.fund.Advanced += lacking
+	a.Advanced += lacking
+	a.Deposit += lacking
+	return true
+}
+
+// collectAdvance follows every payment into an account's deposit.
+func (s *state) collectAdvance(a *account) {
+	amount := min(a.Advanced, a.Deposit)
+	a.Deposit -= amount
+	a.Advanced -= amount
+	s.fund.Advanced -= amount
+	s.fund.Balance += amount
+}
