@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"sync"
@@ -206,8 +207,10 @@ func TestPlaylistGroupDownForTwentySecondsLeavesGapsAndGoesOn(t *testing.T) {
 			down, end := time.Now(), time.After(20*time.Second)
 			time.Sleep(time.Second)
 			for _, g := range n.Gateways {
-				_, err := v.get(g, "720p.m3u8")
+				_, err := v.get(g, "720p.m3u8?_HLS_msn=0")
 				require.ErrorContains(t, err, "503", "a playlist that cannot be shown to be current")
+				_, err = v.get(g, "720p.m3u8")
+				require.ErrorIs(t, err, context.DeadlineExceeded, "a plain read of it waits")
 			}
 			<-end
 			up := time.Now()

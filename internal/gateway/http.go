@@ -28,13 +28,12 @@ const (
 
 // serveHTTP serves HTTP/1.1 and HTTP/2 on the http and https ports, until stop is called.
 func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
+	files := fileLimit()
 	var lobby uint64
 	if ports.https != nil {
-		lobby = min(mostWaiting, files.Cur/6)
+		lobby = min(mostWaiting, files/6)
 	}
-	slots := connectionLimit(g.config.MemoryMB, files.Cur-lobby)
+	slots := connectionLimit(g.config.MemoryMB, files-lobby)
 	limiter := connlimit.New("http", slots)
 	serve := func(l net.Listener, secure bool) *http.Server {
 		server := &http.Server{
@@ -71,6 +70,12 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches)
 	secure := serve(limiter.Listener(waiting, ports.tls), true)
 	return func() { _, _ = plain.Close(), secure.Close() }
+}
+
+func fileLimit() uint64 {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
+	return files.Cur
 }
 
 // connectionLimit leaves a quarter of the process's files to encoders, workers and the ledger.

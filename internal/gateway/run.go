@@ -129,7 +129,11 @@ func (g *gateway) routes(uploads http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", httppush.New(g.intake))
-	mux.Handle("/hls/", &hls.Handler{Playlists: g.Playlists, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn})
+	mux.Handle("/hls/", &hls.Handler{
+		Playlists: g.Playlists, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,
+		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
+		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
+	})
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)

@@ -161,8 +161,29 @@ export async function download(attempt, path, { silenceMs = 2500, held = false, 
       loaded += value.length;
     }
     throw new Error(`the response is over the limit of ${maxBytes} bytes`);
+  } catch (error) {
+    // A gateway holds a plain read of a playlist while the ledger is out. That is not the viewer's connection.
+    const waitsForLedger = error instanceof Silence && path.endsWith(".m3u8") && (await answers(attempt));
+    throw waitsForLedger ? new HttpError(503, "the gateway has no current playlist") : error;
   } finally {
     timers.forEach(clearTimeout);
     stop.abort();
+  }
+}
+
+/**
+ * Reports whether a gateway answers at all. It refuses a channel's bare folder at once, without the ledger.
+ * @param {Attempt} attempt
+ */
+async function answers({ base, signal, hedgeMs }) {
+  try {
+    await fetch(base, {
+      method: "HEAD",
+      cache: "no-store",
+      signal: AbortSignal.any([signal, AbortSignal.timeout(hedgeMs)]),
+    });
+    return true;
+  } catch {
+    return false;
   }
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -46,8 +47,13 @@ type Handler struct {
 	Known func(ctx context.Context, channel string) bool
 	// Turn returns when there is CPU for an answer of this size.
 	Turn func(r *http.Request, channel string, bytes int) error
+	// AwaitGroup waits while no gateway can read the channel's playlist, and reports whether this one should try again.
+	AwaitGroup func(ctx context.Context, channel string) bool
+	// MaxHeld is how many requests may wait so.
+	MaxHeld int
 
 	pages pages
+	held  atomic.Int64
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -115,7 +121,7 @@ func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel s
 }
 
 func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string) error {
-	p, err := h.read(r.Context(), channel, nil)
+	p, err := h.readThroughOutage(r.Context(), channel)
 	if err == nil && p.multivariant() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
 		p, err = h.read(r.Context(), channel, new(p.view.Next()))
@@ -138,13 +144,15 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	// A page seen earlier can show that a wait is not too far ahead, which saves the usual request one read.
 	p := h.pages.last(channel)
 	current := wait == nil || p == nil || !p.mayWait(*wait) || p.rung(rendition) < 0
-	if current {
-		if p, err = h.read(r.Context(), channel, nil); err != nil {
-			if wait != nil && errors.Is(err, errOffAir) {
-				pace.Sleep(r.Context(), briefLimit) // Its reader is ready to wait, and would ask again at once.
-			}
-			return err
+	if wait == nil {
+		p, err = h.readThroughOutage(r.Context(), channel)
+	} else if current {
+		if p, err = h.read(r.Context(), channel, nil); errors.Is(err, errOffAir) {
+			pace.Sleep(r.Context(), briefLimit) // Its reader is ready to wait, and would ask again at once.
 		}
+	}
+	if err != nil {
+		return err
 	}
 	if wait != nil && p.rung(rendition) >= 0 && (!current || !p.satisfies(*wait)) {
 		if !p.mayWait(*wait) {
@@ -200,7 +208,7 @@ func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.
 	position := proof.Position(n)
 	p := h.pages.last(channel)
 	if p == nil || position >= p.view.Next() {
-		if p, err = h.read(ctx, channel, nil); err != nil {
+		if p, err = h.readThroughOutage(ctx, channel); err != nil {
 			return nil, err
 		}
 	}

@@ -27,6 +27,8 @@ type standing struct {
 	behind time.Duration
 	// cause is the reason to send the group's encoders away, or "".
 	cause string
+	// groupLag is about the playlist group alone, and moneyLag about the money group.
+	groupLag, moneyLag lag
 }
 
 // A failover decides, for each playlist group, when its channels' encoders would do better at another gateway.
@@ -51,6 +53,7 @@ func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others i
 	isolated := !own.Copy && (others > 1 || others == 1 && !own.Money)
 	for group := range f {
 		s, lack := &f[group], own.Lacks(group)
+		s.compareReach(elapsed, group, own, split || isolated, answers)
 		switch {
 		case lack == "":
 			s.behind = 0

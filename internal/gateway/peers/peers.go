@@ -4,7 +4,6 @@ package peers
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -61,6 +60,10 @@ type Watch struct {
 	moneyHeard, copyHeard atomic.Int64
 	failover              atomic.Pointer[failover]
 	backlogs              []backlog
+	// linked says that a playlist group has been reached since the start.
+	linked atomic.Bool
+	// settled has a channel for each playlist group, on which reads wait out an outage.
+	settled []atomic.Pointer[chan struct{}]
 	// passingOn says that publishers should take their segments to a gateway that has workers.
 	passingOn atomic.Bool
 	// positions has an *unreported for each channel that has one.
@@ -71,6 +74,10 @@ type Watch struct {
 func New(config Config) *Watch {
 	w := &Watch{Config: config, startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.failover.Store(new(make(failover, len(w.backlogs))))
+	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))
+	for group := range w.settled {
+		w.settled[group].Store(new(make(chan struct{})))
+	}
 	return w
 }
 
@@ -81,6 +88,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string
 	last, hadLedger, hadWorkers := w.Awake(), time.Now(), false
 	pace.Repeat(ctx, askEvery, func() {
 		f, own, others := slices.Clone(*w.failover.Load()), w.Readiness(), w.others()
+		defer w.wakeReaders(&own)
 		if own.Copy {
 			w.copyHeard.Store(int64(w.Awake()))
 		}
@@ -194,23 +202,6 @@ func (w *Watch) outage(channel string, moneyLimit, copyLimit time.Duration) erro
 		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
 	case !w.Store.CanHold(), w.since(&w.copyHeard) > copyLimit && !w.Store.InTouch():
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, segmentstore.ErrNoCopy)
-	}
-	return nil
-}
-
-// Health is what a load balancer follows. A playlist group that no gateway can reach must not take them all out,
-// and a gateway that only lacks workers can still serve viewers.
-func (w *Watch) Health() error {
-	if !w.Registry.Fresh() {
-		return errors.New("no word from the ledger's money group for 5 s")
-	}
-	if !w.Playlists.Ready() && !slices.Contains(w.Playlists.InTouch(), true) {
-		return errors.New("out of touch with the ledger's playlist groups")
-	}
-	for _, s := range *w.failover.Load() {
-		if s.cause != "" && s.cause != vitals.NoWorkers {
-			return fmt.Errorf("sending encoders to other gateways: %s", s.cause)
-		}
 	}
 	return nil
 }

@@ -1,0 +1,32 @@
+package hls
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
+	Name: "tombola_hls_held", Help: "Requests of viewers that wait for a playlist group that no gateway reaches."})
+
+// readThroughOutage returns the channel's current page, however long no gateway can get it. ffmpeg, and the players
+// built on it, quit at the first 503 for a playlist. So that answer is only for when another gateway would do better,
+// or MaxHeld requests wait already.
+func (h *Handler) readThroughOutage(ctx context.Context, channel string) (*page, error) {
+	p, err := h.read(ctx, channel, nil)
+	if !errors.Is(err, errNotCurrent) {
+		return p, err
+	}
+	defer h.held.Add(-1)
+	if h.held.Add(1) > int64(h.MaxHeld) {
+		return nil, err
+	}
+	heldReads.Inc()
+	defer heldReads.Dec()
+	for errors.Is(err, errNotCurrent) && h.AwaitGroup(ctx, channel) {
+		p, err = h.read(ctx, channel, nil)
+	}
+	return p, err
+}
