@@ -4348,10 +4348,11 @@ type GetNodeResponse struct {
 	// Of the file system that holds its folder.
 	DiskFreeBytes  uint64 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	// A write to its folder or its change log has been out for seconds.
+	// A write to its folder or its archive has been out for seconds.
 	DiskHung bool `protobuf:"varint,7,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
 	// It has the log, and still fetches its peers' disputes or the evidence of convictions, which are outside that.
-	CopyingDisputes bool `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
+	CopyingDisputes bool                     `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
+	Archive         *GetNodeResponse_Archive `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -4440,6 +4441,13 @@ func (x *GetNodeResponse) GetCopyingDisputes() bool {
 		return x.CopyingDisputes
 	}
 	return false
+}
+
+func (x *GetNodeResponse) GetArchive() *GetNodeResponse_Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
 }
 
 type Activity_Usage struct {
@@ -5527,6 +5535,69 @@ func (x *GetNodeResponse_Group) GetTerm() uint64 {
 	return 0
 }
 
+type GetNodeResponse_Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It is on the disk of the node's folder, and the settings do not allow that.
+	SharesDisk bool `protobuf:"varint,1,opt,name=shares_disk,json=sharesDisk,proto3" json:"shares_disk,omitempty"`
+	// Since its newest backup, or since the node started if it has made none.
+	BackupAgeSeconds uint64 `protobuf:"varint,2,opt,name=backup_age_seconds,json=backupAgeSeconds,proto3" json:"backup_age_seconds,omitempty"`
+	// Why it cannot be written, if it cannot.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetNodeResponse_Archive) Reset() {
+	*x = GetNodeResponse_Archive{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetNodeResponse_Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetNodeResponse_Archive) ProtoMessage() {}
+
+func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
+func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 1}
+}
+
+func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
+	if x != nil {
+		return x.SharesDisk
+	}
+	return false
+}
+
+func (x *GetNodeResponse_Archive) GetBackupAgeSeconds() uint64 {
+	if x != nil {
+		return x.BackupAgeSeconds
+	}
+	return 0
+}
+
+func (x *GetNodeResponse_Archive) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_ledger_proto_rawDesc = "" +
@@ -5948,7 +6019,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x19ReleaseWithdrawalsRequest\x12$\n" +
 	"\x0eonly_if_redone\x18\x01 \x01(\bR\fonlyIfRedone\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
-	"\x0eGetNodeRequest\"\xc6\x03\n" +
+	"\x0eGetNodeRequest\"\xf9\x04\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -5957,13 +6028,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_hung\x18\a \x01(\bR\bdiskHung\x12)\n" +
-	"\x10copying_disputes\x18\b \x01(\bR\x0fcopyingDisputes\x1a\x8b\x01\n" +
+	"\x10copying_disputes\x18\b \x01(\bR\x0fcopyingDisputes\x12=\n" +
+	"\aarchive\x18\x14 \x01(\v2#.tombola.v1.GetNodeResponse.ArchiveR\aarchive\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\x98\x16\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x1ar\n" +
+	"\aArchive\x12\x1f\n" +
+	"\vshares_disk\x18\x01 \x01(\bR\n" +
+	"sharesDisk\x12,\n" +
+	"\x12backup_age_seconds\x18\x02 \x01(\x04R\x10backupAgeSeconds\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure2\x98\x16\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6023,7 +6100,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6104,62 +6181,63 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	nil,                                // 76: tombola.v1.RedoResponse.DebtsEntry
 	nil,                                // 77: tombola.v1.RedoResponse.LastChangesEntry
 	(*GetNodeResponse_Group)(nil),      // 78: tombola.v1.GetNodeResponse.Group
-	(*ChannelSettings)(nil),            // 79: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 80: tombola.v1.Account
-	(*Profile)(nil),                    // 81: tombola.v1.Profile
-	(*Channel)(nil),                    // 82: tombola.v1.Channel
-	(*Gateway)(nil),                    // 83: tombola.v1.Gateway
-	(*Operator)(nil),                   // 84: tombola.v1.Operator
-	(*Worker)(nil),                     // 85: tombola.v1.Worker
-	(*Engine)(nil),                     // 86: tombola.v1.Engine
-	(*Rules)(nil),                      // 87: tombola.v1.Rules
-	(*Conviction)(nil),                 // 88: tombola.v1.Conviction
-	(*Day)(nil),                        // 89: tombola.v1.Day
-	(*Draw)(nil),                       // 90: tombola.v1.Draw
-	(*Holder)(nil),                     // 91: tombola.v1.Holder
-	(*Book)(nil),                       // 92: tombola.v1.Book
-	(*Fund)(nil),                       // 93: tombola.v1.Fund
-	(*Slice)(nil),                      // 94: tombola.v1.Slice
-	(*Tally)(nil),                      // 95: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 96: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 97: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 98: tombola.v1.ReviewRefundsRequest
-	(*GetFundResponse)(nil),            // 99: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 100: tombola.v1.Payment
+	(*GetNodeResponse_Archive)(nil),    // 79: tombola.v1.GetNodeResponse.Archive
+	(*ChannelSettings)(nil),            // 80: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 81: tombola.v1.Account
+	(*Profile)(nil),                    // 82: tombola.v1.Profile
+	(*Channel)(nil),                    // 83: tombola.v1.Channel
+	(*Gateway)(nil),                    // 84: tombola.v1.Gateway
+	(*Operator)(nil),                   // 85: tombola.v1.Operator
+	(*Worker)(nil),                     // 86: tombola.v1.Worker
+	(*Engine)(nil),                     // 87: tombola.v1.Engine
+	(*Rules)(nil),                      // 88: tombola.v1.Rules
+	(*Conviction)(nil),                 // 89: tombola.v1.Conviction
+	(*Day)(nil),                        // 90: tombola.v1.Day
+	(*Draw)(nil),                       // 91: tombola.v1.Draw
+	(*Holder)(nil),                     // 92: tombola.v1.Holder
+	(*Book)(nil),                       // 93: tombola.v1.Book
+	(*Fund)(nil),                       // 94: tombola.v1.Fund
+	(*Slice)(nil),                      // 95: tombola.v1.Slice
+	(*Tally)(nil),                      // 96: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 97: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 98: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 99: tombola.v1.ReviewRefundsRequest
+	(*GetFundResponse)(nil),            // 100: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 101: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	79,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	80,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	81,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	79,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	81,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	79,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	82,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	83,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	80,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	81,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	82,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	80,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	82,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	80,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	83,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	84,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
 	60,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
 	60,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	84,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	85,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	86,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	87,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	88,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	89,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	85,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	86,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	87,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	88,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	89,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	90,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	87,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	90,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	85,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	83,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	86,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	87,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	90,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	80,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	82,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	85,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	86,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	91,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	88,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	91,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	86,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	84,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	87,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	88,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	91,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	81,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	83,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	86,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	84,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	87,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	92,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
 	61,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
 	62,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
@@ -6168,18 +6246,18 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	63,  // 37: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
 	64,  // 38: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
 	65,  // 39: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	87,  // 40: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	80,  // 41: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	84,  // 42: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	85,  // 43: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 44: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	88,  // 45: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	82,  // 46: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	92,  // 47: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	90,  // 48: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	86,  // 49: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	93,  // 50: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	91,  // 51: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	88,  // 40: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	81,  // 41: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	85,  // 42: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	86,  // 43: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	84,  // 44: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	89,  // 45: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	83,  // 46: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	93,  // 47: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	91,  // 48: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	87,  // 49: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	94,  // 50: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	92,  // 51: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	45,  // 52: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 53: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 54: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -6188,16 +6266,16 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 57: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 58: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	66,  // 59: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	91,  // 60: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	92,  // 60: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	26,  // 61: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 62: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 63: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
 	67,  // 64: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
 	68,  // 65: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
 	69,  // 66: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	85,  // 67: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	86,  // 67: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
 	70,  // 68: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	88,  // 69: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	89,  // 69: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
 	72,  // 70: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
 	63,  // 71: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
 	71,  // 72: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
@@ -6210,107 +6288,108 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	77,  // 79: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
 	51,  // 80: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
 	78,  // 81: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	91,  // 82: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	94,  // 83: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	95,  // 84: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	80,  // 85: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	82,  // 86: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	86,  // 87: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	92,  // 88: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 89: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	88,  // 90: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	73,  // 91: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	95,  // 92: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	52,  // 93: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	55,  // 94: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	45,  // 95: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 96: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 97: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 98: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 99: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 100: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 101: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 102: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	96,  // 103: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	97,  // 104: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	98,  // 105: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 106: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 107: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 108: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 109: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 110: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 111: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 112: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 113: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 114: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 115: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 116: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 117: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 118: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 119: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 120: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 121: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 122: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 123: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 124: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 125: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 126: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 127: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 128: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	91,  // 129: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	58,  // 130: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 131: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 132: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 133: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 134: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 135: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	56,  // 136: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	80,  // 137: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	80,  // 138: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	80,  // 139: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	80,  // 140: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	80,  // 141: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	80,  // 142: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 143: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	99,  // 144: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	93,  // 145: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	80,  // 146: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	82,  // 147: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	82,  // 148: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 149: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	84,  // 150: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	84,  // 151: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 152: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	84,  // 153: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	85,  // 154: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	85,  // 155: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 156: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	100, // 157: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	88,  // 158: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	88,  // 159: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 160: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 161: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 162: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 163: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 164: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 165: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 166: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 167: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	86,  // 168: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	86,  // 169: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	91,  // 170: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	59,  // 171: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 172: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 173: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 174: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 175: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 176: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	57,  // 177: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	137, // [137:178] is the sub-list for method output_type
-	96,  // [96:137] is the sub-list for method input_type
-	96,  // [96:96] is the sub-list for extension type_name
-	96,  // [96:96] is the sub-list for extension extendee
-	0,   // [0:96] is the sub-list for field type_name
+	92,  // 82: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	79,  // 83: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	95,  // 84: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	96,  // 85: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	81,  // 86: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	83,  // 87: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	87,  // 88: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	93,  // 89: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 90: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	89,  // 91: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	73,  // 92: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	96,  // 93: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	52,  // 94: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	55,  // 95: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	45,  // 96: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 97: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 98: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 99: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 100: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 101: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 102: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 103: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	97,  // 104: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	98,  // 105: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	99,  // 106: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 107: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 108: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 109: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 110: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 111: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 112: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 113: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 114: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 115: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 116: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 117: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 118: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 119: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 120: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 121: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 122: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 123: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 124: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 125: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 126: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 127: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 128: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 129: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	92,  // 130: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	58,  // 131: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 132: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 133: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 134: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 135: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 136: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	56,  // 137: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	81,  // 138: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	81,  // 139: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	81,  // 140: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	81,  // 141: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	81,  // 142: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	81,  // 143: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 144: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	100, // 145: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	94,  // 146: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	81,  // 147: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	83,  // 148: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	83,  // 149: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 150: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	85,  // 151: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	85,  // 152: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 153: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	85,  // 154: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	86,  // 155: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	86,  // 156: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 157: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	101, // 158: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	89,  // 159: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	89,  // 160: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 161: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 162: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 163: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 164: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 165: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 166: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 167: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 168: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	87,  // 169: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	87,  // 170: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	92,  // 171: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	59,  // 172: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 173: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 174: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 175: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 176: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 177: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	57,  // 178: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	138, // [138:179] is the sub-list for method output_type
+	97,  // [97:138] is the sub-list for method input_type
+	97,  // [97:97] is the sub-list for extension type_name
+	97,  // [97:97] is the sub-list for extension extendee
+	0,   // [0:97] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6359,7 +6438,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   79,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

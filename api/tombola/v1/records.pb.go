@@ -413,6 +413,8 @@ type Account struct {
 	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
 	// What it spent before a restore that the restored funds did not cover. It is taken from all that comes in.
 	Debt uint64 `protobuf:"varint,17,opt,name=debt,proto3" json:"debt,omitempty"`
+	// What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing.
+	Frozen uint64 `protobuf:"varint,30,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// A prize that paid for nothing listed is refunded by the network's fund. It is owed first, and then repaid or denied.
 	Repaid uint64 `protobuf:"varint,60,opt,name=repaid,proto3" json:"repaid,omitempty"`
 	Owed   uint64 `protobuf:"varint,61,opt,name=owed,proto3" json:"owed,omitempty"`
@@ -576,6 +578,13 @@ func (x *Account) GetLimits() *Limits {
 func (x *Account) GetDebt() uint64 {
 	if x != nil {
 		return x.Debt
+	}
+	return 0
+}
+
+func (x *Account) GetFrozen() uint64 {
+	if x != nil {
+		return x.Frozen
 	}
 	return 0
 }
@@ -1044,6 +1053,7 @@ type Operator struct {
 	Funded uint64 `protobuf:"varint,6,opt,name=funded,proto3" json:"funded,omitempty"`
 	// As in Account.
 	Debt          uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
+	Frozen        uint64 `protobuf:"varint,30,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1123,6 +1133,13 @@ func (x *Operator) GetFunded() uint64 {
 func (x *Operator) GetDebt() uint64 {
 	if x != nil {
 		return x.Debt
+	}
+	return 0
+}
+
+func (x *Operator) GetFrozen() uint64 {
+	if x != nil {
+		return x.Frozen
 	}
 	return 0
 }
@@ -2255,7 +2272,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xb0\x05\n" +
+	"holdRounds\"\xc8\x05\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2275,6 +2292,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
 	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12\x12\n" +
 	"\x04debt\x18\x11 \x01(\x04R\x04debt\x12\x16\n" +
+	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\x12\x16\n" +
 	"\x06repaid\x18< \x01(\x04R\x06repaid\x12\x12\n" +
 	"\x04owed\x18= \x01(\x04R\x04owed\x12\x16\n" +
 	"\x06denied\x18> \x01(\x04R\x06denied\x12\x1e\n" +
@@ -2333,7 +2351,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\t_priorityB\r\n" +
 	"\v_max_pixelsB\x11\n" +
 	"\x0f_max_frame_rateB\v\n" +
-	"\t_max_kbps\"\xb2\x01\n" +
+	"\t_max_kbps\"\xca\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2341,7 +2359,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tunlocking\x18\x04 \x01(\x04R\tunlocking\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x01(\x04R\twithdrawn\x12\x16\n" +
 	"\x06funded\x18\x06 \x01(\x04R\x06funded\x12\x12\n" +
-	"\x04debt\x18\a \x01(\x04R\x04debt\"\x9d\x03\n" +
+	"\x04debt\x18\a \x01(\x04R\x04debt\x12\x16\n" +
+	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\"\x9d\x03\n" +
 	"\x06Worker\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +

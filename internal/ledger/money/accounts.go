@@ -134,19 +134,19 @@ func (s *state) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest
 			return Refuse(Unmet, "account %q has a deposit of %d and a reserve of %d; the %d in escrow cannot be withdrawn",
 				a.Name, a.Deposit, a.Reserve, a.Escrow)
 		}
-		if err := s.checkWithdrawal(r.Deposit+r.Reserve, a.withdrawals); err != nil {
+		if err := cmp.Or(s.checkWithdrawal(r.Deposit+r.Reserve, a.withdrawals), checkNotFrozen(a.scope(), a.Frozen)); err != nil {
 			return err
 		}
-		s.lockFunds(a, r.Deposit, r.Reserve)
+		s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve)
 		s.log(&pb.Change{Change: &pb.Change_WithdrawFunds{WithdrawFunds: r}})
 		return nil
 	})
 }
 
-func (s *state) lockFunds(a *account, deposit, reserve uint64) {
+func (s *state) lockFunds(a *account, id string, deposit, reserve uint64) {
 	a.Deposit -= deposit
 	a.Reserve -= reserve
 	a.Unlocking += deposit + reserve
-	s.lock(&moneyv1.Unlock{Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
+	s.lock(&moneyv1.Unlock{RequestId: id, Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
 	s.feed.touch(a.Account)
 }

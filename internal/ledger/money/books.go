@@ -79,6 +79,8 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 	case order.Draw <= s.round || order.Draw-s.round > s.rules.BookRounds:
 		// This also refuses a late copy of the order for a book that has been forgotten.
 		return nil, fmt.Errorf("the draw must be in rounds %d to %d, not %d", s.round+1, s.round+s.rules.BookRounds, order.Draw)
+	case a.Frozen > 0:
+		return nil, nil
 	case len(s.books) >= maxBooks:
 		return nil, fmt.Errorf("the ledger has its limit of %d books", maxBooks)
 	}

@@ -41,7 +41,7 @@ func (s *state) tally(tallies []*pb.ReportRequest_WorkerTally) {
 			o := s.operators[w.Operator]
 			today := s.today(o)
 			today.Tally = AddTally(today.Tally, t.Tally)
-			if s.since(version5) && s.now > 0 && !slices.Contains(o.unlogged, today.Day) {
+			if s.since(version5) && s.usesChangeLog() && s.now > 0 && !slices.Contains(o.unlogged, today.Day) {
 				o.unlogged = append(o.unlogged, today.Day)
 			}
 		}

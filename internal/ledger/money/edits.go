@@ -40,7 +40,7 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 	case *moneyv1.Command_RetireEngine:
 		engine, named = c.RetireEngine.Id, []string{"retired"}
 	}
-	if named == nil && account == "" || !s.since(version5) {
+	if named == nil && account == "" || !s.since(version5) || !s.usesChangeLog() {
 		return func() {}
 	}
 	a, version := s.accounts[account], s.feed.version
@@ -70,7 +70,7 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 
 func (s *state) logEdit(edit *pb.Change_Edit, before, after proto.Message, named []string) {
 	fields := differences(before, after)
-	if s.paused() || edit.Created || !before.ProtoReflect().IsValid() {
+	if s.awaitsRedo() || edit.Created || !before.ProtoReflect().IsValid() {
 		fields = append(fields, named...)
 	}
 	fields = slices.DeleteFunc(fields, func(field string) bool { return !isSetting(after, field) })

@@ -3,12 +3,17 @@ package money
 import (
 	"time"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // Hooks tell the rest of a node what its machine has applied. They run inside Apply and Restore, so they
 // must be quick and must not call the machine. After a restart they hear again of all that the log holds.
 type Hooks struct {
+	// Applied is given each entry of version 6 or later, the mark before it, and the state after it. It may keep them.
+	Applied func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment)
+	// Unlocked is given each withdrawal that has waited out its period.
+	Unlocked func(*moneyv1.Unlock)
 	// Log is given each change that a restore must not undo. It must not keep it.
 	Log func(*pb.Change)
 	// Redone is given each change of an earlier life that has been made again.
@@ -24,13 +29,13 @@ func (m *Machine) Hook(hooks Hooks) { m.hooks = hooks }
 
 // log numbers a change, and passes it on.
 func (s *state) log(c *pb.Change) {
-	if s.redoing || !s.logs(c) {
+	if !s.usesChangeLog() || s.redoing || !s.logs(c) {
 		return
 	}
 	life := s.lineage.Present
 	life.Changes++
 	c.RestoredUnixMs, c.LifeUnixMs, c.Serial = life.RestoredUnixMs, life.BeganUnixMs, life.Changes
-	if s.paused() {
+	if s.awaitsRedo() {
 		for _, setting := range settingsOf(c) {
 			s.claim(setting, c)
 		}

@@ -138,7 +138,7 @@ func (s *state) resume(entropy []byte) {
 		l.Earlier, l.Present = s.lives(), &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
 		return
 	}
-	date := s.dateAfter(Name(l.Present), entropy)
+	date := s.dateAfter(max(Name(l.Present), s.recovery.NewestLife), entropy)
 	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date}, false)
 }
 

@@ -79,7 +79,7 @@ func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
 		s.seal(b.Draw, l.Entropy)
 		switch {
 		case s.loses(b, stub):
-		case b.Draw <= s.round && !s.paused() && !b.AwaitsVoids:
+		case b.Draw <= s.round && !s.awaitsRedo() && !b.AwaitsVoids:
 			s.payLodged(b, stub)
 		case b.winner == nil:
 			b.winner = stub

@@ -41,6 +41,8 @@ type state struct {
 	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
 	upgraded bool
 	lineage  *moneyv1.Lineage
+	history  *moneyv1.History
+	recovery *moneyv1.Recovery
 	// now and version are of the command that is being applied, and redoing says that it is a change from a log.
 	now     int64
 	version uint32
@@ -108,6 +110,8 @@ func newState() state {
 		requests:  map[string][]byte{},
 		transfers: map[string][]byte{},
 		lineage:   &moneyv1.Lineage{Present: &pb.Life{}},
+		history:   &moneyv1.History{},
+		recovery:  &moneyv1.Recovery{},
 		feed:      newFeed(),
 		debtors:   map[string]*uint64{},
 
@@ -120,7 +124,10 @@ func New() *Machine { return &Machine{state: newState()} }
 
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
-	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change})
+	return encode(&moneyv1.Command{
+		Version: formatVersion, Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
+		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom,
+	})
 }
 
 func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
@@ -139,6 +146,8 @@ func appendEncoded(to []byte, m proto.Message) []byte {
 type Result struct {
 	Reply proto.Message
 	Err   error
+	// Decision is set if the command was one. Its command is left empty.
+	Decision *moneyv1.Decision
 }
 
 // Apply runs an entry made by Encode, and returns a Result. It panics on an entry from a
@@ -157,17 +166,33 @@ func (m *Machine) Apply(entry []byte) any {
 	if m.version > m.format {
 		m.raiseFormat()
 	}
-	m.nameLife(&cmd)
-	if err := m.permit(&cmd); err != nil {
+	if m.format < version6 {
+		return m.run(&cmd)
+	}
+	follows := m.history.Mark
+	m.extendHistory(cmd.Leadership, entry)
+	result := m.run(&cmd)
+	if m.hooks.Applied != nil {
+		m.hooks.Applied(follows, &moneyv1.Batch_Entry{Command: entry, Leadership: cmd.Leadership, Decision: result.Decision}, m.moment())
+	}
+	return result
+}
+
+func (s *state) run(cmd *moneyv1.Command) Result {
+	s.nameLife(cmd)
+	if err := s.permit(cmd); err != nil {
 		return Result{Err: err}
 	}
-	logEdits := m.watch(&cmd)
-	reply, err := m.apply(&cmd)
-	if m.collectDebts(); err != nil {
+	decision, logEdits := s.decisionOf(cmd), s.watch(cmd)
+	reply, err := s.apply(cmd)
+	if s.collectDebts(); err != nil {
 		return Result{Err: err}
 	}
 	logEdits()
-	return Result{Reply: proto.Clone(reply)}
+	if decision != nil || cmd.GetDraw() != nil {
+		s.retryCarried()
+	}
+	return Result{Reply: proto.Clone(reply), Decision: decision}
 }
 
 // since reports whether the command that is being applied is of this version or a later one. A rule that
@@ -177,6 +202,9 @@ func (s *state) since(version uint32) bool { return s.version >= version }
 // raiseFormat runs just before the first command of a newer version, so at the same place in the log on every node.
 // What a version changes in the state that it inherits is done here.
 func (s *state) raiseFormat() {
+	if s.format < version6 {
+		s.recovery.Paused = s.lineage.WithdrawalsHeld && !s.usesChangeLog()
+	}
 	s.format = s.version
 }
 
@@ -186,7 +214,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Found:
 		return s.found(c.Found)
 	case *moneyv1.Command_Draw:
-		return nil, s.advance(c.Draw)
+		return nil, s.advance(c.Draw, cmd.UnarchivedFrom)
 	case *moneyv1.Command_CreateAccount:
 		return s.createAccount(c.CreateAccount)
 	case *moneyv1.Command_FundAccount:
@@ -231,7 +259,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		s.forgetChannels(c.Forget)
 		return nil, nil
 	case *moneyv1.Command_Restore:
-		s.restore()
+		s.restore(c.Restore.Replay)
 		return nil, nil
 	case *moneyv1.Command_Redo:
 		return s.redo(c.Redo)

@@ -64,18 +64,18 @@ func (s *state) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsR
 		if r.Amount > o.Balance {
 			return Refuse(Unmet, "operator %q has a balance of %d; to withdraw a bond, retire its worker first", o.Name, o.Balance)
 		}
-		if err := s.checkWithdrawal(r.Amount, o.withdrawals); err != nil {
+		if err := cmp.Or(s.checkWithdrawal(r.Amount, o.withdrawals), checkNotFrozen(o.scope(), o.Frozen)); err != nil {
 			return err
 		}
-		s.lockEarnings(o, r.Amount)
+		s.lockEarnings(o, r.RequestId, r.Amount)
 		s.log(&pb.Change{Change: &pb.Change_WithdrawEarnings{WithdrawEarnings: r}})
 		return nil
 	})
 }
 
-func (s *state) lockEarnings(o *operator, amount uint64) {
+func (s *state) lockEarnings(o *operator, id string, amount uint64) {
 	o.Balance -= amount
 	o.Unlocking += amount
 	s.today(o).Requested += amount
-	s.lock(&moneyv1.Unlock{Amount: amount, Holder: &moneyv1.Unlock_Operator{Operator: o.Name}})
+	s.lock(&moneyv1.Unlock{RequestId: id, Amount: amount, Holder: &moneyv1.Unlock_Operator{Operator: o.Name}})
 }

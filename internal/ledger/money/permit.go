@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 
-	"google.golang.org/protobuf/proto"
-
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -36,7 +34,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if s.rules == nil && cmd.GetFound() == nil {
 		return errUnfounded
 	}
-	if s.lineage.Resuming && cmd.GetDraw() == nil {
+	if s.lineage.Resuming && cmd.GetDraw() == nil && cmd.GetRestore().GetReplay() == nil {
 		return errResuming
 	}
 	caller := cmd.Caller
@@ -83,52 +81,29 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 			_, err = s.operatorFor(caller, w.Operator, ownerOnly)
 		}
 	case *moneyv1.Command_Redeem:
-		if err = s.checkClaim(c.Redeem); err == nil && s.paused() && s.book(c.Redeem.Book).Payment == nil {
-			err = errPaused
-		}
+		err = s.checkClaim(c.Redeem)
 	case *moneyv1.Command_Convict:
 		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
 			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
 		}
-		// A redo may yet join the worker or pardon it, and a referee drops a verdict once that has any other answer.
-		if _, err = s.worker(c.Convict.Worker); s.paused() {
+		// The worker may yet join again, and a referee drops a verdict once that has any other answer.
+		if _, err = s.worker(c.Convict.Worker); err != nil && s.paused() {
 			err = errPaused
 		}
 	case *moneyv1.Command_BuyBooks:
-		if err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run); err == nil && s.paused() {
-			err = errPaused
-		}
+		err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run)
 	case *moneyv1.Command_Lodge:
 		err = s.checkStubs(caller.GetGateway(), c.Lodge.Request)
 	case *moneyv1.Command_Report:
 		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
-	if err == nil && s.paused() && s.changesNames(cmd) {
-		return errNamesHeld
+	if err == nil && s.paused() {
+		err = s.permitWhilePaused(cmd)
 	}
-	if err == nil && s.paused() && needsLimits(cmd) {
-		return errSetupHeld
+	if err == nil && s.awaitsRedo() {
+		err = s.permitBeforeRedo(cmd)
 	}
 	return cmp.Or(err, s.checkSeen(cmd))
-}
-
-// changesNames reports whether a command makes or deletes an account or operator. In a life that is yet to be redone, somebody may have money under that name.
-func (s *state) changesNames(cmd *moneyv1.Command) bool {
-	switch c := cmd.Change.(type) {
-	case *moneyv1.Command_CreateAccount:
-		return s.accounts[c.CreateAccount.Name] == nil
-	case *moneyv1.Command_UpdateAccount:
-		return c.UpdateAccount.Delete && !s.accounts[c.UpdateAccount.Account].Deleted
-	case *moneyv1.Command_CreateOperator:
-		return s.operators[c.CreateOperator.Name] == nil
-	}
-	return false
-}
-
-// needsLimits reports whether a command must keep to staff's limits, of which the newest may be yet to be redone.
-func needsLimits(cmd *moneyv1.Command) bool {
-	update := cmd.GetUpdateChannel()
-	return !isStaff(cmd.Caller) && (cmd.GetCreateChannel() != nil || len(update.GetLadder()) > 0 || proto.Size(update.GetSettings()) > 0)
 }
 
 func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

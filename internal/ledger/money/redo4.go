@@ -81,7 +81,7 @@ func (s *state) redo4WithdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRe
 	}
 	return s.transfer(caller, outward, a.scope(), r, func() error {
 		deposit, reserve := min(r.Deposit, a.Deposit), min(r.Reserve, a.Reserve)
-		s.lockFunds(a, deposit, reserve)
+		s.lockFunds(a, "", deposit, reserve)
 		return nil
 	})
 }
@@ -92,7 +92,7 @@ func (s *state) redo4WithdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarn
 		return err
 	}
 	return s.transfer(caller, outward, o.scope(), r, func() error {
-		s.lockEarnings(o, min(r.Amount, o.Balance))
+		s.lockEarnings(o, "", min(r.Amount, o.Balance))
 		return nil
 	})
 }

@@ -29,7 +29,7 @@ func (s *state) redoWithdrawFunds(c *pb.Change, r *pb.WithdrawFundsRequest) erro
 func (s *state) relockFunds(a *account, deposit, reserve uint64) {
 	s.lend(a.scope(), &a.Deposit, &a.Debt, deposit)
 	s.lend(a.scope(), &a.Reserve, &a.Debt, reserve)
-	s.lockFunds(a, deposit, reserve)
+	s.lockFunds(a, "", deposit, reserve)
 }
 
 func (s *state) redoWithdrawEarnings(c *pb.Change, r *pb.WithdrawEarningsRequest) error {
@@ -47,7 +47,7 @@ func (s *state) redoWithdrawEarnings(c *pb.Change, r *pb.WithdrawEarningsRequest
 
 func (s *state) relockEarnings(o *operator, amount uint64) {
 	s.lend(o.scope(), &o.Balance, &o.Debt, amount)
-	s.lockEarnings(o, amount)
+	s.lockEarnings(o, "", amount)
 }
 
 func indexOfWithdrawal(all []*moneyv1.Unlock, account, operator string, amount uint64) int {

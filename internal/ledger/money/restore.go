@@ -1,57 +1,92 @@
 package money
 
 import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
-// A restore takes the ledger back to its backup, but money that was spent since stays spent. So the ledger is paused until
-// staff have redone what the nodes' change logs hold, and have released it: nothing is bought, paid, forfeited or withdrawn.
-// Rounds go on, and what falls due in them happens at the release, unless the logs have said what became of it.
+// A restored ledger cannot know whether its archives were the last. So until staff release it, no money leaves for good:
+// no withdrawal or bond unlocks, and no bond is forfeited. If entries are known to be missing it is also paused, and sells no book.
+
+const untilRelease = ", because the ledger was restored from a backup; try again once the network's staff have run `tombola ledger release`"
 
 var (
-	errResuming = Refuse(Unfounded, "the ledger is starting for the first time since its restore; try again")
-	errOutlived = Refuse(Outlived, "the ledger was restored from a backup, so what it said before no longer holds")
-	errHeld     = Refuse(Unmet, "withdrawals are held, because the ledger was restored from a backup; "+
-		"try again once the network's staff have run `tombola ledger release`")
-	errPaused = Refuse(Early, "no money moves, because the ledger was restored from a backup; "+
-		"try again once the network's staff have run `tombola ledger release`")
-	errNamesHeld = Refuse(Unmet, "no account or operator can be created or deleted, because the ledger was restored from a backup; "+
-		"try again once the network's staff have run `tombola ledger release`")
-	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder, because the ledger was restored from a backup; "+
-		"try again once they have run `tombola ledger release`")
-	errNotRedone = Refuse(Unmet, "the last `tombola ledger redo` since the restore did not finish, or there was none, and after a release nothing can be redone; "+
-		"run it, or give --skip-redo if every change log is lost")
-	errNotHeld = Refuse(Unmet, "changes can be redone only between a restore and `tombola ledger release`")
+	errResuming  = Refuse(Unfounded, "the ledger is starting for the first time since its restore; try again")
+	errOutlived  = Refuse(Outlived, "the ledger was restored from a backup, so what it said before no longer holds")
+	errHeld      = Refuse(Unmet, "withdrawals are held"+untilRelease)
+	errPaused    = Refuse(Early, "the ledger is paused"+untilRelease)
+	errNamesHeld = Refuse(Unmet, "no account can be deleted"+untilRelease)
+	errSetupHeld = Refuse(Unmet, "only the network's staff can create a channel or change its settings or ladder"+untilRelease)
 )
 
-// RestoreCommand returns the entry that must follow a backup's last.
-func RestoreCommand() []byte {
-	return Encode(&moneyv1.Command{Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
+// RestoreCommand returns the entry that must follow a backup's last. Each node adds it by itself, so it depends on the backup alone.
+func RestoreCommand(backup ...byte) []byte {
+	sum := proof.Sum(backup)
+	return Encode(&moneyv1.Command{Leadership: binary.BigEndian.Uint64(sum[:]), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
 }
 
-func (s *state) paused() bool { return s.lineage.WithdrawalsHeld && s.since(version5) }
+func (s *state) paused() bool { return s.recovery.Paused || s.awaitsRedo() }
 
-func (s *state) restore() {
-	l := s.lineage
-	if s.since(version5) && !l.WithdrawalsHeld {
-		// Staff have gone on from whatever they did not redo, and it would now undo what they did instead.
-		l.ClosedBeforeUnixMs = Name(l.Present)
+func (s *state) restore(replay *moneyv1.Replay) {
+	if s.usesChangeLog() {
+		s.restoreV5()
+		return
 	}
-	l.Resuming, l.WithdrawalsHeld, l.Redone = true, true, false
+	l, r := s.lineage, s.recovery
+	if replay == nil && l.Resuming {
+		return // The backup is the outcome of a replay, which has done all this.
+	}
+	l.Resuming = false
+	s.history.LeftOut = Spans(append(s.history.LeftOut, replay.GetLeftOut()...)).newest()
+	s.carryOver(replay.GetCarried())
+	l.Resuming, l.WithdrawalsHeld = true, true
+	r.Paused, r.NewestLife = r.Paused || !replay.GetWhole(), max(r.NewestLife, replay.GetNewestLife())
 }
 
 func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {
-	l, paused := s.lineage, s.paused()
-	if paused && r.OnlyIfRedone && !l.Redone {
-		return nil, errNotRedone
+	if s.usesChangeLog() {
+		return s.releaseV5(r)
 	}
-	l.WithdrawalsHeld, l.Redone, l.Release, l.Stamps, l.PaidEarly = false, false, nil, nil, nil
-	if paused {
-		s.logLineage(false)
+	if s.lineage.WithdrawalsHeld {
+		s.lineage.WithdrawalsHeld, s.recovery.Paused = false, false
 		s.relockBonds()
-		s.recallBooks()
-		s.settleDue()
 	}
 	return &pb.ReleaseWithdrawalsResponse{}, nil
+}
+
+// postponeForfeits adds a round to the holds that would end now, since staff may have overturned them in entries that are lost.
+func (s *state) postponeForfeits() {
+	for i, held := range s.held {
+		if !s.lineage.WithdrawalsHeld || s.usesChangeLog() || held.HeldUntil > s.round {
+			return
+		}
+		later, w := proto.CloneOf(held), s.workers[proof.Key(held.Worker)]
+		later.HeldUntil, w.HeldUntil = s.round+1, s.round+1
+		for _, b := range s.heldWins(held) {
+			s.refile(b, later.HeldUntil)
+		}
+		s.held[i], s.convictions[slices.Index(s.convictions, held)] = later, later
+		s.feed.touch(w.Worker)
+	}
+}
+
+// permitWhilePaused refuses what must wait for the commands that staff may yet enter again.
+func (s *state) permitWhilePaused(cmd *moneyv1.Command) error {
+	update := cmd.GetUpdateChannel()
+	setsUp := cmd.GetCreateChannel() != nil || len(update.GetLadder()) > 0 || proto.Size(update.GetSettings()) > 0
+	switch {
+	case cmd.GetBuyBooks() != nil:
+		return errPaused
+	case cmd.GetUpdateAccount().GetDelete() && !s.accounts[cmd.GetUpdateAccount().Account].Deleted:
+		return errNamesHeld // It may be empty only because a funding is missing.
+	case setsUp && !isStaff(cmd.Caller):
+		return errSetupHeld // Staff's newest limits may be missing.
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ func (s *state) found(rules *pb.Rules) (*pb.Rules, error) {
 }
 
 // advance draws the next round, which makes its seed public.
-func (s *state) advance(draw *pb.Draw) error {
+func (s *state) advance(draw *pb.Draw, unarchivedFrom uint64) error {
 	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
 		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
 	}
@@ -43,11 +43,12 @@ func (s *state) advance(draw *pb.Draw) error {
 	}
 	delete(s.sealed, s.round)
 	s.seeds = append(s.seeds, seed[:]...)
-	if s.paused() {
+	if s.awaitsRedo() {
 		s.lineage.DeferredFrom = cmp.Or(s.lineage.DeferredFrom, s.round)
 	} else {
+		s.postponeForfeits()
 		s.settleDue()
-		s.unlockDue(draw.Accused)
+		s.unlockDue(draw.Accused, unarchivedFrom)
 	}
 	s.markAbsentees()
 	s.countActive()

@@ -31,12 +31,16 @@ func (m *Machine) Snapshot() []byte {
 func (m *Machine) Freeze() func(io.Writer) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	return m.freeze()
+}
+
+func (m *Machine) freeze() func(io.Writer) error {
 	live := &moneyv1.Snapshot{Version: m.format, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
 	if m.upgraded {
 		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
 	}
 	if m.format >= version6 {
-		live.Fund = m.fund.Fund
+		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
 	}
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
@@ -140,6 +144,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	s := newState()
 	s.format = max(s.format, snap.Version)
 	s.hooks, s.upgraded, s.lineage, s.roundUnixMs = m.hooks, snap.Upgraded, cmp.Or(snap.Lineage, s.lineage), snap.RoundUnixMs
+	s.history, s.recovery = cmp.Or(snap.History, s.history), cmp.Or(snap.Recovery, s.recovery)
 	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
 	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
 	for _, c := range snap.Convictions {

@@ -23,7 +23,10 @@ func (s *state) checkWithdrawal(amount uint64, waiting int) error {
 
 // lock starts an unlock period. All are equally long, so the queue stays in order.
 func (s *state) lock(u *moneyv1.Unlock) {
-	u.Round = s.round + s.rules.UnlockRounds
+	u.Round, u.Entry = s.round+s.rules.UnlockRounds, s.history.Mark.GetCount()
+	if !s.since(version6) {
+		u.RequestId = ""
+	}
 	s.enqueue(u)
 }
 
@@ -52,9 +55,12 @@ func (m *Machine) Retiring(accused func(proof.Key) bool) (keys [][]byte) {
 }
 
 // unlockDue starts the period again for a bond that a referee may yet find forfeit.
-func (s *state) unlockDue(accused [][]byte) {
+// A withdrawal waits until the archive has its request, so that a restore finishes the same one under the same id.
+func (s *state) unlockDue(accused [][]byte, unarchivedFrom uint64) {
 	for !s.lineage.WithdrawalsHeld && len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
-		if u := s.unlocks[0]; slices.ContainsFunc(accused, func(key []byte) bool { return bytes.Equal(key, u.GetWorker()) }) {
+		if u := s.unlocks[0]; unarchivedFrom > 0 && u.Entry >= unarchivedFrom {
+			return
+		} else if slices.ContainsFunc(accused, func(key []byte) bool { return bytes.Equal(key, u.GetWorker()) }) {
 			s.lock(&moneyv1.Unlock{Holder: u.Holder})
 		} else {
 			s.unlock(u)
@@ -82,6 +88,9 @@ func (s *state) unlock(u *moneyv1.Unlock) {
 			s.returnBond(w)
 		}
 		return
+	}
+	if s.hooks.Unlocked != nil && s.since(version6) {
+		s.hooks.Unlocked(u)
 	}
 	s.log(&pb.Change{Change: &pb.Change_Payout_{Payout: &pb.Change_Payout{Account: u.GetAccount(), Operator: u.GetOperator(), Amount: u.Amount}}})
 }

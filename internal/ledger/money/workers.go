@@ -59,8 +59,11 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 		return errBanned(w)
 	}
 	more := max(Bond(s.rules, rate), w.Bond) - w.Bond
-	if s.paused() {
+	if s.awaitsRedo() {
 		return errPaused
+	}
+	if err := checkNotFrozen(o.scope(), o.Frozen); err != nil && more > 0 {
+		return err
 	}
 	if more > o.Balance {
 		return Refuse(Unmet, "a bond at rate %d needs %d more, and operator %q has %d; fund it first", rate, more, o.Name, o.Balance)
@@ -107,7 +110,7 @@ func (s *state) retire(w *worker) error {
 		s.lockBond(w)
 		s.feed.touch(w.Worker)
 	case pb.Worker_STANDING_RETIRED, pb.Worker_STANDING_UNSPECIFIED:
-		if !s.paused() { // Or else a life that is yet to be redone may have joined it again.
+		if !s.awaitsRedo() { // Or else a life that is yet to be redone may have joined it again.
 			return nil
 		}
 	}

@@ -31,6 +31,10 @@ type Command struct {
 	Caller  *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The leader's clock, since version 4. It only dates records and names lives.
 	UnixMs int64 `protobuf:"varint,41,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Since version 6. It is random, and the same for all that one leader proposes in one term.
+	Leadership uint64 `protobuf:"fixed64,50,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// Since version 6, with a draw: the count of the first entry that the leader's archive lacks, or 0.
+	UnarchivedFrom uint64 `protobuf:"varint,51,opt,name=unarchived_from,json=unarchivedFrom,proto3" json:"unarchived_from,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -116,6 +120,20 @@ func (x *Command) GetCaller() *Caller {
 func (x *Command) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Command) GetLeadership() uint64 {
+	if x != nil {
+		return x.Leadership
+	}
+	return 0
+}
+
+func (x *Command) GetUnarchivedFrom() uint64 {
+	if x != nil {
+		return x.UnarchivedFrom
 	}
 	return 0
 }
@@ -784,7 +802,9 @@ func (x *Caller) GetSeen() uint64 {
 
 // Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
 type Restore struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Since version 6. Only `tombola ledger restore` sets it, on its own copy of the state.
+	Replay        *Replay `protobuf:"bytes,1,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +837,13 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Restore) GetReplay() *Replay {
+	if x != nil {
+		return x.Replay
+	}
+	return nil
 }
 
 type Join struct {
@@ -1029,7 +1056,9 @@ type Snapshot struct {
 	// The newest version of a record that is forgotten.
 	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
 	// Since version 6.
-	Fund          *v1.Fund `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	Fund          *v1.Fund  `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	History       *History  `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Recovery      *Recovery `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1257,20 @@ func (x *Snapshot) GetForgottenVersion() uint64 {
 func (x *Snapshot) GetFund() *v1.Fund {
 	if x != nil {
 		return x.Fund
+	}
+	return nil
+}
+
+func (x *Snapshot) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
 	}
 	return nil
 }
@@ -1786,7 +1829,10 @@ type Unlock struct {
 	//	*Unlock_Account
 	//	*Unlock_Operator
 	//	*Unlock_Worker
-	Holder        isUnlock_Holder `protobuf_oneof:"holder"`
+	Holder isUnlock_Holder `protobuf_oneof:"holder"`
+	// Since version 6: the id of the withdrawal, and the count of the entry that began the wait.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Entry         uint64 `protobuf:"varint,7,opt,name=entry,proto3" json:"entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1913,20 @@ func (x *Unlock) GetWorker() []byte {
 		}
 	}
 	return nil
+}
+
+func (x *Unlock) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Unlock) GetEntry() uint64 {
+	if x != nil {
+		return x.Entry
+	}
+	return 0
 }
 
 type isUnlock_Holder interface {
@@ -2135,11 +2195,15 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xa3\x10\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xec\x10\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
-	"\aunix_ms\x18) \x01(\x03R\x06unixMs\x12)\n" +
+	"\aunix_ms\x18) \x01(\x03R\x06unixMs\x12\x1e\n" +
+	"\n" +
+	"leadership\x182 \x01(\x06R\n" +
+	"leadership\x12'\n" +
+	"\x0funarchived_from\x183 \x01(\x04R\x0eunarchivedFrom\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
@@ -2188,8 +2252,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\bR\x06tenant\x12\x17\n" +
 	"\x04seen\x18\x05 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
-	"\x05_seen\"\t\n" +
-	"\aRestore\"S\n" +
+	"\x05_seen\";\n" +
+	"\aRestore\x120\n" +
+	"\x06replay\x18\x01 \x01(\v2\x18.tombola.money.v1.ReplayR\x06replay\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\"n\n" +
@@ -2200,7 +2265,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\x8a\b\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf7\b\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2229,7 +2294,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
 	"first_ends\x18\x1f \x01(\rR\tfirstEnds\x12+\n" +
 	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\x12$\n" +
-	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\"\xac\x06\n" +
+	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x123\n" +
+	"\ahistory\x182 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x126\n" +
+	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2288,13 +2355,16 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
-	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\x94\x01\n" +
+	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xc9\x01\n" +
 	"\x06Unlock\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x1a\n" +
 	"\aaccount\x18\x03 \x01(\tH\x00R\aaccount\x12\x1c\n" +
 	"\boperator\x18\x04 \x01(\tH\x00R\boperator\x12\x18\n" +
-	"\x06worker\x18\x05 \x01(\fH\x00R\x06workerB\b\n" +
+	"\x06worker\x18\x05 \x01(\fH\x00R\x06worker\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\x12\x14\n" +
+	"\x05entry\x18\a \x01(\x04R\x05entryB\b\n" +
 	"\x06holder\"4\n" +
 	"\bRequests\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\fR\x05scope\x12\x12\n" +
@@ -2362,22 +2432,25 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.BackupRequest)(nil),             // 45: tombola.v1.BackupRequest
 	(*v1.UpdateFundRequest)(nil),         // 46: tombola.v1.UpdateFundRequest
 	(*v1.ReviewRefundsRequest)(nil),      // 47: tombola.v1.ReviewRefundsRequest
-	(*v1.JoinWorkerRequest)(nil),         // 48: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 49: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 50: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 51: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 52: tombola.v1.Fund
-	(*v1.Life)(nil),                      // 53: tombola.v1.Life
-	(*v1.Change)(nil),                    // 54: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 55: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 56: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 57: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 58: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 59: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 60: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 61: tombola.v1.Day
-	(*v1.Book)(nil),                      // 62: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 63: tombola.v1.LastChange
+	(*Replay)(nil),                       // 48: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 49: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 50: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 51: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 52: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 53: tombola.v1.Fund
+	(*History)(nil),                      // 54: tombola.money.v1.History
+	(*Recovery)(nil),                     // 55: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 56: tombola.v1.Life
+	(*v1.Change)(nil),                    // 57: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 58: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 59: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 60: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 61: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 62: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 63: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 64: tombola.v1.Day
+	(*v1.Book)(nil),                      // 65: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 66: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2413,50 +2486,53 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	46, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
 	47, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
 	2,  // 32: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	48, // 33: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	49, // 34: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	50, // 35: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	22, // 36: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	11, // 37: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	12, // 38: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	13, // 39: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	14, // 40: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	15, // 41: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	34, // 42: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	16, // 43: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	23, // 44: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	51, // 45: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	10, // 46: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	16, // 47: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	9,  // 48: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 49: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	52, // 50: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	53, // 51: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	53, // 52: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	18, // 53: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	15, // 54: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 55: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	54, // 56: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	20, // 57: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	55, // 58: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	56, // 59: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 60: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	57, // 61: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	58, // 62: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	59, // 63: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 64: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	60, // 65: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	61, // 66: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 67: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	62, // 68: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 69: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	63, // 70: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 71: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	48, // 33: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	49, // 34: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	50, // 35: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	51, // 36: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	22, // 37: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	11, // 38: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	12, // 39: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	13, // 40: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	14, // 41: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	15, // 42: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	34, // 43: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	16, // 44: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	23, // 45: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	52, // 46: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	10, // 47: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	16, // 48: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	9,  // 49: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 50: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	53, // 51: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	54, // 52: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	55, // 53: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	56, // 54: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	56, // 55: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	18, // 56: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	15, // 57: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	19, // 58: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	57, // 59: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	20, // 60: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	58, // 61: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	59, // 62: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 63: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	60, // 64: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	61, // 65: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	62, // 66: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 67: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	63, // 68: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	64, // 69: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 70: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	65, // 71: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 72: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	66, // 73: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 74: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2464,6 +2540,7 @@ func file_tombola_money_v1_money_proto_init() {
 	if File_tombola_money_v1_money_proto != nil {
 		return
 	}
+	file_tombola_money_v1_history_proto_init()
 	file_tombola_money_v1_money_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Found)(nil),
 		(*Command_Draw)(nil),
