@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -51,7 +52,8 @@ func (c apiCommand) Run(ctx context.Context, w io.Writer) error {
 type tokenCommands struct {
 	Create tokenCreate `cmd:"" help:"Make a token, and print it once."`
 	List   tokenList   `cmd:"" help:"List tokens, without their secrets."`
-	Revoke tokenRevoke `cmd:"" help:"Revoke a token, from its next request."`
+	Revoke tokenRevoke `cmd:"" help:"Revoke a token, and all that descend from it, from their next request."`
+	Rotate tokenRotate `cmd:"" help:"Replace a token's secret, and keep the tokens that it made. Revoke one that has leaked."`
 }
 
 // TokenFolder holds the flags of a command on tokens, which needs no running node.
@@ -111,10 +113,18 @@ type tokenList struct{ TokenFolder }
 type tokensResult api.TokenList
 
 func (r tokensResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "TOKEN\tSCOPES\tACCOUNT\tCREATED\tEXPIRES")
+	fmt.Fprintln(w, "TOKEN\tSCOPES\tACCOUNT\tCREATED\tEXPIRES\tMAKER")
 	for _, t := range r.Tokens {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), t.Account, t.Created.Format(time.RFC3339), expiry(t.Expires))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), t.Account, t.Created.Format(time.RFC3339), expiry(t.Expires), maker(t))
 	}
+}
+
+// maker names a token's. Words in brackets are no token's name.
+func maker(t api.Token) string {
+	if t.MakerUnknown {
+		return "(unknown)"
+	}
+	return cmp.Or(t.Maker, "(command line)")
 }
 
 func (c tokenList) Run(w io.Writer) error {
@@ -129,8 +139,32 @@ type tokenRevoke struct {
 	TokenFolder
 }
 
+type revokedTokens struct {
+	deletedResult
+	Descendants []string `json:"descendants"`
+}
+
+func (r revokedTokens) Print(w io.Writer) {
+	if r.deletedResult.Print(w); len(r.Descendants) > 0 {
+		fmt.Fprintf(w, "So are the tokens that descend from it: %s.\n", strings.Join(r.Descendants, ", "))
+	}
+}
+
 func (c tokenRevoke) Run(w io.Writer) error {
 	return c.with(w, func(tokens api.Tokens) (printable, error) {
-		return deletedResult{string(c.Name)}, tokens.Revoke(string(c.Name))
+		descendants, err := tokens.Revoke(string(c.Name))
+		return revokedTokens{deletedResult{string(c.Name)}, descendants}, err
+	})
+}
+
+type tokenRotate struct {
+	Name name `arg:"" help:"The token's name."`
+	TokenFolder
+}
+
+func (c tokenRotate) Run(w io.Writer) error {
+	return c.with(w, func(tokens api.Tokens) (printable, error) {
+		token, err := tokens.Rotate(string(c.Name))
+		return tokenResult(token), err
 	})
 }

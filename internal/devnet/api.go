@@ -19,8 +19,12 @@ func openAPI(c *cluster.Cluster) (*api.Server, ManifestAPI, error) {
 		return nil, ManifestAPI{}, err
 	}
 	tokens := api.Tokens(c.Tokens())
-	_ = tokens.Revoke(tokenName) // If one is left, Create says so.
-	token, err := tokens.Create(api.Token{Name: tokenName, Scopes: api.Scopes()})
+	// Revoking the last run's token would revoke those that it made.
+	token, err := tokens.Rotate(tokenName)
+	if err != nil {
+		_, _ = tokens.Revoke(tokenName) // There is none, or it is damaged. If it stays, Create says so.
+		token, err = tokens.Create(api.Token{Name: tokenName, Scopes: api.Scopes()})
+	}
 	if err != nil {
 		return nil, ManifestAPI{}, err
 	}

@@ -85,6 +85,10 @@ func (s *Server) account(ctx context.Context, name string) (manage.Account, erro
 
 func (s *Server) createAccount(ctx context.Context, _ Token, in *body[newAccount]) (none manage.Account, _ error) {
 	name := string(in.Body.Name)
+	// An old token of a lost account must not be bound to this one.
+	if err := s.bindOldTokens(ctx); err != nil {
+		return none, err
+	}
 	// The ledger refuses these too, but by then a key would have been made for another's account.
 	switch old, err := s.account(ctx, name); {
 	case err == nil && old.State == "deleted":

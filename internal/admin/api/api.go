@@ -58,6 +58,8 @@ type Server struct {
 	// queues holds the turns of each account, and under no name those of all.
 	queues  sync.Map
 	revoked atomic.Pointer[error]
+	// oldTokensBound says that every token from an earlier release is bound to its account.
+	oldTokensBound atomic.Bool
 }
 
 // Open checks the config and takes the port.
@@ -101,6 +103,7 @@ func (s *Server) Run(ctx context.Context) {
 		IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
+	go s.bindOldTokensAtStart(ctx)
 	slots := maxConnections
 	if s.config.TLS != nil {
 		slots *= 2 // Each takes two.

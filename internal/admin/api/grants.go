@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"net/http"
 	"slices"
 	"time"
@@ -20,12 +21,21 @@ func (s *Server) routeTokens() {
 	route(s, call{"createToken", "POST /v1/tokens", ScopeTokens, "Make a token, and show it once", http.StatusCreated}, s.createToken)
 	route(s, call{"listTokens", "GET /v1/tokens", ScopeTokens, "List tokens, without their secrets", 0},
 		func(context.Context, Token, *struct{}) (TokenList, error) { return s.config.Tokens.List() })
-	routeDeletion(s, call{"revokeToken", "DELETE /v1/tokens/{name}", ScopeTokens, "Revoke a token", 0},
-		func(_ context.Context, _ Token, in *Named) error { return s.config.Tokens.Revoke(in.Name) })
+	routeDeletion(s, call{"revokeToken", "DELETE /v1/tokens/{name}", ScopeTokens, "Revoke a token, and all that descend from it", 0},
+		func(_ context.Context, _ Token, in *Named) error {
+			descendants, err := s.config.Tokens.Revoke(in.Name)
+			if len(descendants) > 0 {
+				slog.Info("revoked tokens with their maker", "maker", in.Name, "tokens", descendants)
+			}
+			return err
+		})
 }
 
 func (s *Server) createToken(ctx context.Context, maker Token, in *body[newToken]) (Token, error) {
-	token := Token{Name: string(in.Body.Name), Scopes: in.Body.Scopes, Account: string(in.Body.Account)}
+	token := Token{Name: string(in.Body.Name), Scopes: in.Body.Scopes, Account: string(in.Body.Account), Maker: maker.Name, makerID: maker.id}
+	if maker.makers == maxMakers {
+		return Token{}, money.Refuse(money.Full, "token %q ends a chain of %d tokens that made each other, which is the limit; use one that is nearer its start", maker.Name, maxMakers+1)
+	}
 	if at := in.Body.Expires; at != nil && at.IsZero() { // In a Token, that would mean never.
 		return Token{}, money.Refuse(money.Invalid, "the token would have expired in the year 1; give a time in the future")
 	} else if at != nil {

@@ -16,5 +16,5 @@ func TestReleasedTokensKeepTheirScopesAndExpiry(t *testing.T) {
 
 	site, err := tokens.find("site.drfxdqzxv6yspggsloo5wv73km")
 	require.NoError(t, err)
-	require.Equal(t, Token{Name: "site", Scopes: []string{ScopeChannels}, Account: "acme", Created: site.Created}, site)
+	require.Equal(t, Token{Name: "site", Scopes: []string{ScopeChannels}, Account: "acme", Created: site.Created, MakerUnknown: true, id: site.id}, site)
 }

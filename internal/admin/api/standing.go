@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 // checkKey asks the ledger whether the admin's key still holds. Calls that use only an account's key, or the API's
@@ -28,18 +27,6 @@ func (s *Server) revocation() error {
 		return *err
 	}
 	return nil
-}
-
-// checkAccount refuses a customer's token if its account's name has passed to another.
-func (s *Server) checkAccount(ctx context.Context, token Token) error {
-	if token.mark == "" {
-		return nil
-	}
-	account, err := s.admin.GetAccount(ctx, &pb.GetAccountRequest{Account: token.Account})
-	if err == nil && markOf(account) != token.mark {
-		return money.Refuse(money.Denied, "token %q is for an earlier account %q, which a restore of the ledger lost; make another", token.Name, token.Account)
-	}
-	return err
 }
 
 // admit refuses a call under a revoked key. Tokens can be managed while the ledger is out, since one may have leaked,

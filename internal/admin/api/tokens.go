@@ -39,8 +39,8 @@ func Scopes() []string {
 
 const (
 	maxTokens = 10_000
-	// tokenVersion 2 added the expiry, and took money out of the scope accounts.
-	tokenVersion = 2
+	// tokenVersion 2 added the expiry, and took money out of the scope accounts. 3 added the maker.
+	tokenVersion = 3
 )
 
 // A Token says what its bearer may do.
@@ -52,20 +52,28 @@ type Token struct {
 	Expires time.Time `json:"expires,omitzero" doc:"It is refused from then on."`
 	Secret  string    `json:"token,omitempty" doc:"It is shown once, when it is made."`
 
+	Maker        string `json:"maker,omitempty" doc:"The token that made it, and with which it is revoked. It is absent if the tombola command made it."`
+	MakerUnknown bool   `json:"maker_unknown,omitempty" doc:"It is from a release that kept no makers, so no other's revocation reaches it."`
+
 	// mark is the last part of the secret of a token for one account, unless an earlier release made it.
 	mark string
-}
-
-// markOf tells an account from another of its name, which a ledger gives out again if a restore has made it forget the first.
-func markOf(account *pb.Account) string {
-	sum := proof.Sum(slices.Concat(account.Owner, account.Nonce))
-	return hex.EncodeToString(sum[:8])
+	// id tells it from other tokens that have had its name, and makerID does so for its maker.
+	id, makerID string
+	// makers is the length of its chain of makers.
+	makers int
 }
 
 type tokenFile struct {
 	Version int `json:"version"`
 	Token
-	Hash []byte `json:"hash"`
+	Hash    []byte `json:"hash"`
+	ID      string `json:"id"`
+	MakerID string `json:"maker_id,omitempty"`
+}
+
+func (f tokenFile) token() Token {
+	f.id, f.makerID = f.ID, f.MakerID
+	return f.Token
 }
 
 // Tokens is a folder with a file for each. A file holds only a hash of its secret, and is read at every request.
@@ -122,34 +130,31 @@ func (t Tokens) Create(token Token) (Token, error) {
 	if err := errors.Join(money.CheckName("token", name), checkToken(token)); err != nil {
 		return Token{}, err
 	}
-	if files, _ := os.ReadDir(string(t)); len(files) >= maxTokens {
+	if names, _ := t.names(); len(names) >= maxTokens {
 		return Token{}, money.Refuse(money.Full, "the limit is %d tokens; revoke some", maxTokens)
 	}
-	secret := name + "." + strings.ToLower(rand.Text())
-	if token.mark != "" {
-		secret += "." + token.mark
-	}
-	text, err := json.Marshal(tokenFile{tokenVersion, token, new(proof.Sum([]byte(secret)))[:]})
-	if err == nil {
-		err = durable.Create(t.path(name), func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
-	}
+	token, err := t.save(tokenFile{Token: token, ID: rand.Text(), MakerID: token.makerID}, func(path string, text []byte) error {
+		return durable.Create(path, func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
+	})
 	if errors.Is(err, fs.ErrExist) {
 		return Token{}, money.Refuse(money.Taken, "token %q exists; revoke it, or choose another name", name)
 	}
-	token.Secret = secret
 	return token, err
 }
 
-// Revoke takes effect from the next request.
-func (t Tokens) Revoke(name string) error {
-	if err := money.CheckName("token", name); err != nil {
-		return err
+// save gives a token a new secret, and has write store its file. It returns the token with that secret.
+func (t Tokens) save(file tokenFile, write func(path string, text []byte) error) (Token, error) {
+	secret := file.Name + "." + strings.ToLower(rand.Text())
+	if file.mark != "" {
+		secret += "." + file.mark
 	}
-	err := durable.Remove(t.path(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return money.Refuse(money.Unknown, "there is no token %q", name)
+	file.Version, file.Hash = tokenVersion, new(proof.Sum([]byte(secret)))[:]
+	text, err := json.Marshal(file)
+	if err == nil {
+		err = write(t.path(file.Name), text)
 	}
-	return err
+	file.Secret = secret
+	return file.token(), err
 }
 
 // A TokenList has them in order of name, without their secrets.
@@ -160,19 +165,29 @@ type TokenList struct {
 // List returns them all.
 func (t Tokens) List() (TokenList, error) {
 	list := TokenList{[]Token{}}
-	files, err := os.ReadDir(string(t))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return list, err
-	}
-	for _, entry := range files {
-		name, _ := strings.CutSuffix(entry.Name(), ".json")
-		if file, err := t.read(name); err == nil {
-			list.Tokens = append(list.Tokens, file.Token)
+	names, err := t.names()
+	for _, name := range names {
+		if file, err := t.readValid(name); err == nil {
+			list.Tokens = append(list.Tokens, file.token())
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return list, err
 		}
 	}
-	return list, nil
+	return list, err
+}
+
+func (t Tokens) names() (names []string, err error) {
+	files, err := os.ReadDir(string(t))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range files {
+		if name, ok := strings.CutSuffix(entry.Name(), ".json"); ok {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
 }
 
 func (t Tokens) read(name string) (file tokenFile, err error) {
@@ -186,16 +201,19 @@ func (t Tokens) read(name string) (file tokenFile, err error) {
 	if file.Version == 1 && slices.Contains(file.Scopes, ScopeAccounts) {
 		file.Scopes = slices.Sorted(slices.Values(append(file.Scopes, ScopeMoney)))
 	}
+	if file.Version < 3 {
+		file.ID, file.MakerUnknown = hex.EncodeToString(file.Hash), true
+	}
 	return file, err
 }
 
 // find returns fs.ErrNotExist for a secret that is no token's.
 func (t Tokens) find(secret string) (Token, error) {
 	name, rest, _ := strings.Cut(secret, ".")
-	file, err := t.read(name)
+	file, err := t.readValid(name)
 	_, file.mark, _ = strings.Cut(rest, ".")
 	if err == nil && subtle.ConstantTimeCompare(file.Hash, new(proof.Sum([]byte(secret)))[:]) != 1 {
 		return Token{}, fs.ErrNotExist
 	}
-	return file.Token, err
+	return file.token(), err
 }

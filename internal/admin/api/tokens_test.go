@@ -16,7 +16,7 @@ func TestReleasedTokensKeepAllThatTheyCouldDo(t *testing.T) {
 
 	site, err := tokens.find("site.fr7z77sm4hagck5pio6cz3redl")
 	require.NoError(t, err)
-	require.Equal(t, Token{Name: "site", Scopes: []string{ScopeChannels, ScopeRead}, Account: "acme", Created: backend.Created}, site)
+	require.Equal(t, Token{Name: "site", Scopes: []string{ScopeChannels, ScopeRead}, Account: "acme", Created: backend.Created, MakerUnknown: true, id: site.id}, site)
 
 	list, err := tokens.List()
 	require.NoError(t, err)

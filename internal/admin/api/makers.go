@@ -1,0 +1,87 @@
+package api
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+)
+
+// This file has what follows from one token making another: a token holds only while its maker does.
+
+// maxMakers bounds the chain of makers above a token, each of which is read at every request.
+const maxMakers = 8
+
+// countMakers returns the length of a token's chain of makers, or fs.ErrNotExist if one of them is revoked.
+// Asking at each request covers a token that was made during a revocation, and a revocation that crashed halfway.
+func (t Tokens) countMakers(file tokenFile) (count int, err error) {
+	for ; file.Maker != "" && count <= maxMakers; count++ {
+		makerID := file.MakerID
+		if file, err = t.read(file.Maker); err != nil {
+			return 0, err
+		}
+		if file.ID != makerID {
+			return 0, fs.ErrNotExist // Another token has taken the name.
+		}
+	}
+	return count, nil
+}
+
+// readValid is like read, but a token that lost a maker does not exist.
+func (t Tokens) readValid(name string) (tokenFile, error) {
+	file, err := t.read(name)
+	if err == nil {
+		file.makers, err = t.countMakers(file)
+	}
+	return file, err
+}
+
+// Revoke takes effect from the next request, for this token and all that descend from it. It returns their names.
+func (t Tokens) Revoke(name string) (descendants []string, err error) {
+	if err := money.CheckName("token", name); err != nil {
+		return nil, err
+	}
+	if err := t.remove(name); errors.Is(err, fs.ErrNotExist) {
+		return nil, errNoToken(name)
+	} else if err != nil {
+		return nil, err
+	}
+	names, err := t.names()
+	if err != nil {
+		return nil, err
+	}
+	descendants = []string{}
+	for _, other := range names {
+		file, err := t.read(other)
+		if err != nil {
+			continue // A damaged file opens nothing.
+		}
+		if _, err := t.countMakers(file); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := t.remove(other); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		descendants = append(descendants, other)
+	}
+	return descendants, nil
+}
+
+func (t Tokens) remove(name string) error { return durable.Remove(t.path(name)) }
+
+func errNoToken(name string) error { return money.Refuse(money.Unknown, "there is no token %q", name) }
+
+// Rotate gives a token a new secret, and refuses the old one. The tokens that it made stay.
+func (t Tokens) Rotate(name string) (Token, error) {
+	file, err := t.readValid(name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Token{}, errNoToken(name)
+	case err != nil:
+		return Token{}, err
+	case file.Account != "":
+		return Token{}, money.Refuse(money.Invalid, "token %q is for one account, and has made no others; revoke it, and create it again", name)
+	}
+	return t.save(file, func(path string, text []byte) error { return durable.WriteFile(path, text, 0o600) })
+}
