@@ -7,11 +7,37 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
+// Convict verifies three signatures, so it first answers all that needs none of them.
 func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
+	if status := s.node.Status(moneyGroup); !status.Leading {
+		return nil, &raft.NotLeaderError{Leader: status.Leader}
+	}
+	var receipt proof.Receipt
+	if canon.Unmarshal(r.Receipt, &receipt) == nil && s.machine.ConvictedOf(&receipt) != nil {
+		if err := s.readIndex(ctx); err != nil {
+			return nil, err
+		}
+		if conviction := s.machine.ConvictedOf(&receipt); conviction != nil {
+			return conviction, s.awaitChangeLog(ctx)
+		}
+	}
+	return s.convict(ctx, r)
+}
+
+// awaitChangeLog keeps a referee from dropping a verdict whose conviction a restore could lose. A gateway keeps none.
+func (s *service) awaitChangeLog(ctx context.Context) error {
+	if peerOf(ctx).Role == proof.RoleGateway {
+		return nil
+	}
+	return s.changes.Await(ctx)
+}
+
+func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
 	referee := peerOf(ctx)
 	if len(r.RefereeCertificate) > 0 {
 		var c proof.Certificate
@@ -38,6 +64,19 @@ func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	}
 	conviction := &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
 	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+}
+
+// heldConvictions returns those for which these workers' bonds are held.
+func (s *service) heldConvictions(workers []*pb.Worker) (held []*pb.Conviction) {
+	for _, w := range workers {
+		if w.HeldUntil == 0 {
+			continue
+		}
+		if c := s.machine.HeldConviction(proof.Key(w.Key)); c != nil {
+			held = append(held, c)
+		}
+	}
+	return held
 }
 
 func (s *service) Overturn(ctx context.Context, r *pb.OverturnRequest) (*pb.Conviction, error) {

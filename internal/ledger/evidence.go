@@ -38,6 +38,9 @@ const (
 	copyEvery, longestCopyPause = 250 * time.Millisecond, time.Hour
 	// A peer has probeTimeout to answer at all, and readTimeout to read evidence from its disk.
 	probeTimeout, readTimeout = 3 * time.Second, 10 * time.Second
+	applyTimeout              = 500 * time.Millisecond
+	// depositTime is left to the referee and the gateway to bring a conviction's evidence, before a node asks its peers.
+	depositTime = 2 * time.Second
 )
 
 var errSilent = errors.New("the peer does not answer")
@@ -62,8 +65,19 @@ func (f *evidenceFolder) path(id []byte, part string) string {
 	return filepath.Join(f.dir, hex.EncodeToString(id)+"."+part+".v1")
 }
 
-func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvidenceResponse, error) {
-	c := s.machine.Conviction(e.Conviction)
+// awaitConviction gives a follower a moment to apply one, which costs less than having its evidence sent again.
+func (s *service) awaitConviction(ctx context.Context, id []byte) *pb.Conviction {
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	for {
+		if c := s.machine.Conviction(id); c != nil || !pace.Sleep(ctx, pace.Beat) {
+			return c
+		}
+	}
+}
+
+func (s *service) KeepEvidence(ctx context.Context, e *pb.Evidence) (*pb.KeepEvidenceResponse, error) {
+	c := s.awaitConviction(ctx, e.Conviction)
 	switch {
 	case len(e.Conviction) != money.ConvictionIDBytes:
 		return nil, money.Refuse(money.Invalid, "a conviction's id has %d bytes, not %d", money.ConvictionIDBytes, len(e.Conviction))
@@ -168,11 +182,17 @@ func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
 	pace.Repeat(ctx, copyEvery, func() {
 		next := map[string]retry{}
 		for _, c := range s.machine.Held() {
-			r := retries[string(c.Id)]
-			if time.Now().After(r.at) {
-				r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
-				r.at = time.Now().Add(r.pause)
-				s.copyOne(ctx, peers, s.peers(), c, max(requestTimeout, min(r.pause, longest)))
+			r, known := retries[string(c.Id)]
+			if !known {
+				r.at = time.Now().Add(depositTime)
+			} else if time.Now().After(r.at) {
+				s.docket.TakeIn(func() (bytes int64) {
+					r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
+					r.at = time.Now().Add(r.pause)
+					before := s.evidence.size(c.Id)
+					s.copyOne(ctx, peers, s.peers(), c, max(requestTimeout, min(r.pause, longest)))
+					return s.evidence.size(c.Id) - before
+				})
 			}
 			next[string(c.Id)] = r
 		}
@@ -248,6 +268,16 @@ func (f *evidenceFolder) kept(id []byte) (names []string, whole bool) {
 		}
 	}
 	return names, len(names) == len(all)
+}
+
+// size is that of a conviction's files.
+func (f *evidenceFolder) size(id []byte) (bytes int64) {
+	for name := range parts(&pb.Evidence{}) {
+		if info, err := os.Stat(f.path(id, name)); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
 }
 
 func (s *service) watchEvidence(ctx context.Context) {

@@ -23,12 +23,19 @@ func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.Star
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {
 	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) { return s.machine.Sync(r) })
-	if err == nil && peerOf(ctx).Role == proof.RoleGateway {
-		for i, c := range reply.Channels {
-			reply.Channels[i] = s.withPassphrase(c)
-		}
+	if err != nil || peerOf(ctx).Role != proof.RoleGateway {
+		return reply, err
 	}
-	return reply, err
+	for i, c := range reply.Channels {
+		reply.Channels[i] = s.withPassphrase(c)
+	}
+	if r.Version > 0 {
+		reply.Convictions = s.heldConvictions(reply.Workers)
+	}
+	if r.Disputes != nil {
+		reply.Disputes = s.docket.News(r.Disputes)
+	}
+	return reply, nil
 }
 
 func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {

@@ -81,9 +81,10 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceRedoProcedure:               admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
-	api.DocketServiceFileDisputeProcedure:  {proof.RoleReferee, proof.RoleGateway},
-	api.DocketServiceListDisputesProcedure: {proof.RoleReferee, proof.RoleGateway, proof.RoleLedger},
-	api.DocketServiceGetDisputeProcedure:   {proof.RoleReferee, proof.RoleLedger},
+	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},
+	api.DocketServiceOfferEvidenceProcedure: {proof.RoleReferee, proof.RoleGateway},
+	api.DocketServiceListDisputesProcedure:  {proof.RoleReferee, proof.RoleLedger},
+	api.DocketServiceGetDisputeProcedure:    {proof.RoleReferee, proof.RoleLedger},
 }
 
 type (

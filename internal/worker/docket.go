@@ -42,7 +42,7 @@ func (w *worker) workDocket(ctx context.Context) {
 		for ctx.Err() == nil {
 			e, view, began := w.engine.Load(), w.docket.View(), time.Now()
 			ready := func(c *docket.Claim) bool {
-				return c.Job.Engine == e.ID && began.Sub(c.FiledAt) >= adoptAfter && !began.Before(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
+				return c.Job.Engine == e.ID && !c.EvidenceFollows && began.Sub(c.FiledAt) >= adoptAfter && !began.Before(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
 			}
 			c := accusations.Next(view.Open, ready)
 			doubted := c == nil && began.After(restUntil) && w.isHalfIdle()

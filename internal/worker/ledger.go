@@ -124,7 +124,7 @@ func (w *worker) collect(ctx context.Context, draws []*pb.Draw) error {
 		for _, winner := range w.wallet.Winners(ticket.Round(draw.Round), ticket.Seed(draw.Seed)) {
 			payment, err := w.ledger.Redeem(ctx, &pb.RedeemRequest{Ticket: canon.Marshal(&winner)})
 			switch {
-			case refused(err):
+			case client.Refused(err):
 				slog.Info("a ticket that covers the winning point was not paid", "book", winner.Book, "error", err)
 			case connect.CodeOf(err) == connect.CodeOutOfRange:
 				return nil // The book waits for its gateway's voids, which is no trouble of the ledger's.
@@ -141,14 +141,4 @@ func (w *worker) collect(ctx context.Context, draws []*pb.Draw) error {
 		}
 	}
 	return nil
-}
-
-// refused reports whether the ledger gave an answer that asking again would not change.
-func refused(err error) bool {
-	switch connect.CodeOf(err) {
-	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists,
-		connect.CodePermissionDenied, connect.CodeFailedPrecondition:
-		return true
-	}
-	return false
 }

@@ -9,11 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -115,35 +118,62 @@ func (l *link) sendVerdict(verdict *work.Verdict) {
 	_ = l.conn.Send(work.KindVerdict, verdict) // The link that replaces a broken one is told again.
 }
 
-// convict asks until the ledger answers, or the referee has stopped.
+// A caseFile is what the ledger has answered to a referee's verdicts against one worker.
+type caseFile struct {
+	// mu is held while a verdict is filed, so that an outage has one call for each cheat to retry.
+	mu sync.Mutex
+	// answers is by money.ConvictionID, which is the same for all renditions of a segment.
+	answers map[string]*pb.Conviction
+	// last is the ID of the conviction in the last answer.
+	last []byte
+}
+
+func (w *worker) caseOf(cheat proof.Key) *caseFile {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.cases[cheat] == nil {
+		w.cases[cheat] = &caseFile{answers: map[string]*pb.Conviction{}}
+	}
+	return w.cases[cheat]
+}
+
+// convict returns the cheat's conviction, or nil if there is none. It files one verdict for each segment.
 func (w *worker) convict(verdict *work.Verdict) *pb.Conviction {
 	claim := &verdict.Claim
+	c, id := w.caseOf(claim.Worker), string(money.ConvictionID(claim))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.answers[id] != nil {
+		return c.answers[id]
+	}
+	conviction := w.file(verdict)
+	if conviction == nil {
+		return nil
+	}
+	// Each further verdict on a convict gets the same answer.
+	if conviction.Referee == w.id.Certificate.Name && !bytes.Equal(c.last, conviction.Id) {
+		slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
+		convictions.Inc()
+	}
+	c.answers[id], c.last = conviction, conviction.Id
+	return conviction
+}
+
+// file asks until the ledger answers, or the referee has stopped.
+func (w *worker) file(verdict *work.Verdict) *pb.Conviction {
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
 		conviction, err := w.ledger.Convict(ctx, verdict.Request())
 		cancel()
 		switch {
 		case err == nil:
-			if w.isNewConviction(claim.Worker, conviction) {
-				slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
-				convictions.Inc()
-			}
 			return conviction
-		case refused(err):
-			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
+		case client.Refused(err):
+			slog.Error("could not convict a worker of a wrong output", "worker", verdict.Claim.Worker, "error", err)
 			return nil
 		case !pace.Sleep(w.alive, refileWait):
-			slog.Warn("the ledger has yet to take a verdict; it is filed at the next start", "worker", claim.Worker, "error", err)
+			slog.Warn("the ledger has yet to take a verdict; it is filed at the next start", "worker", verdict.Claim.Worker, "error", err)
 			return nil
 		}
 	}
-}
-
-// isNewConviction reports whether the ledger's answer is this referee's, and new. Each further verdict on a convict gets the same answer.
-func (w *worker) isNewConviction(convict proof.Key, c *pb.Conviction) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	last, known := w.convicted[convict]
-	w.convicted[convict] = c.Id
-	return c.Referee == w.id.Certificate.Name && (!known || !bytes.Equal(last, c.Id))
 }

@@ -61,10 +61,10 @@ type worker struct {
 	unfiled map[*work.Verdict]struct{}
 	// hearing counts the disputes in hand that have each claim.
 	hearing map[proof.Receipt]int
-	// convicted has the ID of each convict's last conviction.
-	convicted map[proof.Key][]byte
-	terms     terms
-	trouble   trouble
+	// cases has each worker that a referee has found to cheat.
+	cases   map[proof.Key]*caseFile
+	terms   terms
+	trouble trouble
 	// cancelled counts the tasks that were, over the life of the folder.
 	cancelled uint64
 }
@@ -76,7 +76,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.search == nil {
 		cfg.search = engine.Doubt
 	}
-	w := &worker{cfg: cfg, pollNow: make(chan struct{}, 1), routes: map[string]*route{}, links: map[*link]struct{}{}, unread: map[proof.Key][]unreadResult{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
+	w := &worker{cfg: cfg, pollNow: make(chan struct{}, 1), routes: map[string]*route{}, links: map[*link]struct{}{}, unread: map[proof.Key][]unreadResult{}, unfiled: map[*work.Verdict]struct{}{}, cases: map[proof.Key]*caseFile{}}
 	w.hearing = map[proof.Receipt]int{}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {
@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		w.ledger = cfg.WrapLedger(ledger)
 	}
 	if w.wallet == nil {
-		w.docket = docket.New(docket.Config{Network: w.network.Key, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()}})
+		w.docket = docket.New(docket.Config{Network: w.network.Key, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()}, Polls: true})
 	}
 	return w.serve(ctx)
 }

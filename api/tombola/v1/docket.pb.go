@@ -74,7 +74,139 @@ func (x Dispute_Ruling) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dispute_Ruling.Descriptor instead.
 func (Dispute_Ruling) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{0, 0}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{1, 0}
+}
+
+type OfferEvidenceResponse_Answer int32
+
+const (
+	// Offer it again.
+	OfferEvidenceResponse_ANSWER_WAIT OfferEvidenceResponse_Answer = 0
+	OfferEvidenceResponse_ANSWER_SEND OfferEvidenceResponse_Answer = 1
+	// The node has the evidence, or a ruling.
+	OfferEvidenceResponse_ANSWER_NOT_NEEDED OfferEvidenceResponse_Answer = 2
+	OfferEvidenceResponse_ANSWER_NO_ROOM    OfferEvidenceResponse_Answer = 3
+)
+
+// Enum value maps for OfferEvidenceResponse_Answer.
+var (
+	OfferEvidenceResponse_Answer_name = map[int32]string{
+		0: "ANSWER_WAIT",
+		1: "ANSWER_SEND",
+		2: "ANSWER_NOT_NEEDED",
+		3: "ANSWER_NO_ROOM",
+	}
+	OfferEvidenceResponse_Answer_value = map[string]int32{
+		"ANSWER_WAIT":       0,
+		"ANSWER_SEND":       1,
+		"ANSWER_NOT_NEEDED": 2,
+		"ANSWER_NO_ROOM":    3,
+	}
+)
+
+func (x OfferEvidenceResponse_Answer) Enum() *OfferEvidenceResponse_Answer {
+	p := new(OfferEvidenceResponse_Answer)
+	*p = x
+	return p
+}
+
+func (x OfferEvidenceResponse_Answer) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OfferEvidenceResponse_Answer) Descriptor() protoreflect.EnumDescriptor {
+	return file_tombola_v1_docket_proto_enumTypes[1].Descriptor()
+}
+
+func (OfferEvidenceResponse_Answer) Type() protoreflect.EnumType {
+	return &file_tombola_v1_docket_proto_enumTypes[1]
+}
+
+func (x OfferEvidenceResponse_Answer) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OfferEvidenceResponse_Answer.Descriptor instead.
+func (OfferEvidenceResponse_Answer) EnumDescriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{3, 0}
+}
+
+type Evidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The conviction's id.
+	Conviction []byte `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	// The Source statement, which comes with the source.
+	SourceStatement []byte `protobuf:"bytes,2,opt,name=source_statement,json=sourceStatement,proto3" json:"source_statement,omitempty"`
+	Source          []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	WorkerOutput    []byte `protobuf:"bytes,4,opt,name=worker_output,json=workerOutput,proto3" json:"worker_output,omitempty"`
+	RefereeOutput   []byte `protobuf:"bytes,5,opt,name=referee_output,json=refereeOutput,proto3" json:"referee_output,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Evidence) GetConviction() []byte {
+	if x != nil {
+		return x.Conviction
+	}
+	return nil
+}
+
+func (x *Evidence) GetSourceStatement() []byte {
+	if x != nil {
+		return x.SourceStatement
+	}
+	return nil
+}
+
+func (x *Evidence) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Evidence) GetWorkerOutput() []byte {
+	if x != nil {
+		return x.WorkerOutput
+	}
+	return nil
+}
+
+func (x *Evidence) GetRefereeOutput() []byte {
+	if x != nil {
+		return x.RefereeOutput
+	}
+	return nil
 }
 
 // A Dispute is about one worker's output.
@@ -90,14 +222,18 @@ type Dispute struct {
 	// Set in a list: how long the node has had it.
 	AgeMs uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// The key of a worker whose output differs from this one, if there is one.
-	Rival         []byte `protobuf:"bytes,6,opt,name=rival,proto3" json:"rival,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rival []byte `protobuf:"bytes,6,opt,name=rival,proto3" json:"rival,omitempty"`
+	// Set in a list or an offer: the size of the evidence that the sender has.
+	EvidenceBytes uint64 `protobuf:"varint,7,opt,name=evidence_bytes,json=evidenceBytes,proto3" json:"evidence_bytes,omitempty"`
+	// Its gateway has evidence, which this node has yet to take.
+	EvidenceFollows bool `protobuf:"varint,8,opt,name=evidence_follows,json=evidenceFollows,proto3" json:"evidence_follows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[0]
+	mi := &file_tombola_v1_docket_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -109,7 +245,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[0]
+	mi := &file_tombola_v1_docket_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -122,7 +258,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{0}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Dispute) GetReceipt() []byte {
@@ -167,6 +303,253 @@ func (x *Dispute) GetRival() []byte {
 	return nil
 }
 
+func (x *Dispute) GetEvidenceBytes() uint64 {
+	if x != nil {
+		return x.EvidenceBytes
+	}
+	return 0
+}
+
+func (x *Dispute) GetEvidenceFollows() bool {
+	if x != nil {
+		return x.EvidenceFollows
+	}
+	return false
+}
+
+type OfferEvidenceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 32, without their evidence. One that has no receipt stands for the evidence of a conviction.
+	Offers        []*Dispute `protobuf:"bytes,1,rep,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferEvidenceRequest) Reset() {
+	*x = OfferEvidenceRequest{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferEvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferEvidenceRequest) ProtoMessage() {}
+
+func (x *OfferEvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferEvidenceRequest.ProtoReflect.Descriptor instead.
+func (*OfferEvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OfferEvidenceRequest) GetOffers() []*Dispute {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+type OfferEvidenceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each offer.
+	Answers       []OfferEvidenceResponse_Answer `protobuf:"varint,1,rep,packed,name=answers,proto3,enum=tombola.v1.OfferEvidenceResponse_Answer" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OfferEvidenceResponse) Reset() {
+	*x = OfferEvidenceResponse{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OfferEvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OfferEvidenceResponse) ProtoMessage() {}
+
+func (x *OfferEvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OfferEvidenceResponse.ProtoReflect.Descriptor instead.
+func (*OfferEvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OfferEvidenceResponse) GetAnswers() []OfferEvidenceResponse_Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// A DisputeCursor says how far a gateway has read one node's disputes. Another node starts it again.
+type DisputeCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's, until it restarts.
+	Run uint64 `protobuf:"varint,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The gateway has had the changes whose serial numbers are from `from` up to `through`.
+	From          uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Through       uint64 `protobuf:"varint,3,opt,name=through,proto3" json:"through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisputeCursor) Reset() {
+	*x = DisputeCursor{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisputeCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisputeCursor) ProtoMessage() {}
+
+func (x *DisputeCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisputeCursor.ProtoReflect.Descriptor instead.
+func (*DisputeCursor) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DisputeCursor) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *DisputeCursor) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *DisputeCursor) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+// DisputeNews has all changes after a cursor, and a page of those before it. It leaves out doubts.
+type DisputeNews struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Cursor   *DisputeCursor         `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Disputes []*Dispute             `protobuf:"bytes,2,rep,name=disputes,proto3" json:"disputes,omitempty"`
+	// The hashes of the receipts whose disputes the node has dropped.
+	Dropped [][]byte `protobuf:"bytes,3,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// The cursor was started again, so what the gateway had heard before is unconfirmed.
+	Restarted bool `protobuf:"varint,4,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	// The gateway has now had all that the node has, and the node has caught up with the others.
+	Whole         bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DisputeNews) Reset() {
+	*x = DisputeNews{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DisputeNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DisputeNews) ProtoMessage() {}
+
+func (x *DisputeNews) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DisputeNews.ProtoReflect.Descriptor instead.
+func (*DisputeNews) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DisputeNews) GetCursor() *DisputeCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *DisputeNews) GetDisputes() []*Dispute {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
+func (x *DisputeNews) GetDropped() [][]byte {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+func (x *DisputeNews) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
+func (x *DisputeNews) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 type FileDisputeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -175,7 +558,7 @@ type FileDisputeResponse struct {
 
 func (x *FileDisputeResponse) Reset() {
 	*x = FileDisputeResponse{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[1]
+	mi := &file_tombola_v1_docket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +570,7 @@ func (x *FileDisputeResponse) String() string {
 func (*FileDisputeResponse) ProtoMessage() {}
 
 func (x *FileDisputeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[1]
+	mi := &file_tombola_v1_docket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +583,7 @@ func (x *FileDisputeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDisputeResponse.ProtoReflect.Descriptor instead.
 func (*FileDisputeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{1}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{6}
 }
 
 type ListDisputesRequest struct {
@@ -214,7 +597,7 @@ type ListDisputesRequest struct {
 
 func (x *ListDisputesRequest) Reset() {
 	*x = ListDisputesRequest{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[2]
+	mi := &file_tombola_v1_docket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +609,7 @@ func (x *ListDisputesRequest) String() string {
 func (*ListDisputesRequest) ProtoMessage() {}
 
 func (x *ListDisputesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[2]
+	mi := &file_tombola_v1_docket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +622,7 @@ func (x *ListDisputesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDisputesRequest.ProtoReflect.Descriptor instead.
 func (*ListDisputesRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{2}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDisputesRequest) GetEra() uint64 {
@@ -268,7 +651,7 @@ type ListDisputesResponse struct {
 
 func (x *ListDisputesResponse) Reset() {
 	*x = ListDisputesResponse{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[3]
+	mi := &file_tombola_v1_docket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +663,7 @@ func (x *ListDisputesResponse) String() string {
 func (*ListDisputesResponse) ProtoMessage() {}
 
 func (x *ListDisputesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[3]
+	mi := &file_tombola_v1_docket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +676,7 @@ func (x *ListDisputesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDisputesResponse.ProtoReflect.Descriptor instead.
 func (*ListDisputesResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{3}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListDisputesResponse) GetEra() uint64 {
@@ -326,7 +709,7 @@ type GetDisputeRequest struct {
 
 func (x *GetDisputeRequest) Reset() {
 	*x = GetDisputeRequest{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[4]
+	mi := &file_tombola_v1_docket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +721,7 @@ func (x *GetDisputeRequest) String() string {
 func (*GetDisputeRequest) ProtoMessage() {}
 
 func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[4]
+	mi := &file_tombola_v1_docket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +734,7 @@ func (x *GetDisputeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDisputeRequest.ProtoReflect.Descriptor instead.
 func (*GetDisputeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetDisputeRequest) GetReceipt() []byte {
@@ -373,7 +756,7 @@ type KeptVerdict struct {
 
 func (x *KeptVerdict) Reset() {
 	*x = KeptVerdict{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[5]
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +768,7 @@ func (x *KeptVerdict) String() string {
 func (*KeptVerdict) ProtoMessage() {}
 
 func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[5]
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +781,7 @@ func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVerdict.ProtoReflect.Descriptor instead.
 func (*KeptVerdict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeptVerdict) GetVerdict() []byte {
@@ -420,19 +803,48 @@ var File_tombola_v1_docket_proto protoreflect.FileDescriptor
 const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/docket.proto\x12\n" +
-	"tombola.v1\x1a\x17tombola/v1/ledger.proto\"\xaf\x02\n" +
+	"tombola.v1\"\xb9\x01\n" +
+	"\bEvidence\x12\x1e\n" +
+	"\n" +
+	"conviction\x18\x01 \x01(\fR\n" +
+	"conviction\x12)\n" +
+	"\x10source_statement\x18\x02 \x01(\fR\x0fsourceStatement\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12#\n" +
+	"\rworker_output\x18\x04 \x01(\fR\fworkerOutput\x12%\n" +
+	"\x0ereferee_output\x18\x05 \x01(\fR\rrefereeOutput\"\x81\x03\n" +
 	"\aDispute\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x122\n" +
 	"\x06ruling\x18\x02 \x01(\x0e2\x1a.tombola.v1.Dispute.RulingR\x06ruling\x12\x16\n" +
 	"\x06beside\x18\x03 \x03(\fR\x06beside\x120\n" +
 	"\bevidence\x18\x04 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\x12\x15\n" +
 	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12\x14\n" +
-	"\x05rival\x18\x06 \x01(\fR\x05rival\"_\n" +
+	"\x05rival\x18\x06 \x01(\fR\x05rival\x12%\n" +
+	"\x0eevidence_bytes\x18\a \x01(\x04R\revidenceBytes\x12)\n" +
+	"\x10evidence_follows\x18\b \x01(\bR\x0fevidenceFollows\"_\n" +
 	"\x06Ruling\x12\x0f\n" +
 	"\vRULING_OPEN\x10\x00\x12\x1b\n" +
 	"\x0eRULING_DOUBTED\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x12\x12\n" +
 	"\x0eRULING_CLEARED\x10\x01\x12\x13\n" +
-	"\x0fRULING_REJECTED\x10\x02\"\x15\n" +
+	"\x0fRULING_REJECTED\x10\x02\"C\n" +
+	"\x14OfferEvidenceRequest\x12+\n" +
+	"\x06offers\x18\x01 \x03(\v2\x13.tombola.v1.DisputeR\x06offers\"\xb2\x01\n" +
+	"\x15OfferEvidenceResponse\x12B\n" +
+	"\aanswers\x18\x01 \x03(\x0e2(.tombola.v1.OfferEvidenceResponse.AnswerR\aanswers\"U\n" +
+	"\x06Answer\x12\x0f\n" +
+	"\vANSWER_WAIT\x10\x00\x12\x0f\n" +
+	"\vANSWER_SEND\x10\x01\x12\x15\n" +
+	"\x11ANSWER_NOT_NEEDED\x10\x02\x12\x12\n" +
+	"\x0eANSWER_NO_ROOM\x10\x03\"O\n" +
+	"\rDisputeCursor\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xbf\x01\n" +
+	"\vDisputeNews\x121\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x19.tombola.v1.DisputeCursorR\x06cursor\x12/\n" +
+	"\bdisputes\x18\x02 \x03(\v2\x13.tombola.v1.DisputeR\bdisputes\x12\x18\n" +
+	"\adropped\x18\x03 \x03(\fR\adropped\x12\x1c\n" +
+	"\trestarted\x18\x04 \x01(\bR\trestarted\x12\x14\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\x15\n" +
 	"\x13FileDisputeResponse\"?\n" +
 	"\x13ListDisputesRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +
@@ -445,9 +857,10 @@ const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\"Y\n" +
 	"\vKeptVerdict\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\fR\averdict\x120\n" +
-	"\bevidence\x18\x02 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence2\xe9\x01\n" +
+	"\bevidence\x18\x02 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence2\xbf\x02\n" +
 	"\rDocketService\x12C\n" +
-	"\vFileDispute\x12\x13.tombola.v1.Dispute\x1a\x1f.tombola.v1.FileDisputeResponse\x12Q\n" +
+	"\vFileDispute\x12\x13.tombola.v1.Dispute\x1a\x1f.tombola.v1.FileDisputeResponse\x12T\n" +
+	"\rOfferEvidence\x12 .tombola.v1.OfferEvidenceRequest\x1a!.tombola.v1.OfferEvidenceResponse\x12Q\n" +
 	"\fListDisputes\x12\x1f.tombola.v1.ListDisputesRequest\x1a .tombola.v1.ListDisputesResponse\x12@\n" +
 	"\n" +
 	"GetDispute\x12\x1d.tombola.v1.GetDisputeRequest\x1a\x13.tombola.v1.DisputeB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
@@ -464,34 +877,45 @@ func file_tombola_v1_docket_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_docket_proto_rawDescData
 }
 
-var file_tombola_v1_docket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tombola_v1_docket_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tombola_v1_docket_proto_goTypes = []any{
-	(Dispute_Ruling)(0),          // 0: tombola.v1.Dispute.Ruling
-	(*Dispute)(nil),              // 1: tombola.v1.Dispute
-	(*FileDisputeResponse)(nil),  // 2: tombola.v1.FileDisputeResponse
-	(*ListDisputesRequest)(nil),  // 3: tombola.v1.ListDisputesRequest
-	(*ListDisputesResponse)(nil), // 4: tombola.v1.ListDisputesResponse
-	(*GetDisputeRequest)(nil),    // 5: tombola.v1.GetDisputeRequest
-	(*KeptVerdict)(nil),          // 6: tombola.v1.KeptVerdict
-	(*Evidence)(nil),             // 7: tombola.v1.Evidence
+	(Dispute_Ruling)(0),               // 0: tombola.v1.Dispute.Ruling
+	(OfferEvidenceResponse_Answer)(0), // 1: tombola.v1.OfferEvidenceResponse.Answer
+	(*Evidence)(nil),                  // 2: tombola.v1.Evidence
+	(*Dispute)(nil),                   // 3: tombola.v1.Dispute
+	(*OfferEvidenceRequest)(nil),      // 4: tombola.v1.OfferEvidenceRequest
+	(*OfferEvidenceResponse)(nil),     // 5: tombola.v1.OfferEvidenceResponse
+	(*DisputeCursor)(nil),             // 6: tombola.v1.DisputeCursor
+	(*DisputeNews)(nil),               // 7: tombola.v1.DisputeNews
+	(*FileDisputeResponse)(nil),       // 8: tombola.v1.FileDisputeResponse
+	(*ListDisputesRequest)(nil),       // 9: tombola.v1.ListDisputesRequest
+	(*ListDisputesResponse)(nil),      // 10: tombola.v1.ListDisputesResponse
+	(*GetDisputeRequest)(nil),         // 11: tombola.v1.GetDisputeRequest
+	(*KeptVerdict)(nil),               // 12: tombola.v1.KeptVerdict
 }
 var file_tombola_v1_docket_proto_depIdxs = []int32{
-	0, // 0: tombola.v1.Dispute.ruling:type_name -> tombola.v1.Dispute.Ruling
-	7, // 1: tombola.v1.Dispute.evidence:type_name -> tombola.v1.Evidence
-	1, // 2: tombola.v1.ListDisputesResponse.disputes:type_name -> tombola.v1.Dispute
-	7, // 3: tombola.v1.KeptVerdict.evidence:type_name -> tombola.v1.Evidence
-	1, // 4: tombola.v1.DocketService.FileDispute:input_type -> tombola.v1.Dispute
-	3, // 5: tombola.v1.DocketService.ListDisputes:input_type -> tombola.v1.ListDisputesRequest
-	5, // 6: tombola.v1.DocketService.GetDispute:input_type -> tombola.v1.GetDisputeRequest
-	2, // 7: tombola.v1.DocketService.FileDispute:output_type -> tombola.v1.FileDisputeResponse
-	4, // 8: tombola.v1.DocketService.ListDisputes:output_type -> tombola.v1.ListDisputesResponse
-	1, // 9: tombola.v1.DocketService.GetDispute:output_type -> tombola.v1.Dispute
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: tombola.v1.Dispute.ruling:type_name -> tombola.v1.Dispute.Ruling
+	2,  // 1: tombola.v1.Dispute.evidence:type_name -> tombola.v1.Evidence
+	3,  // 2: tombola.v1.OfferEvidenceRequest.offers:type_name -> tombola.v1.Dispute
+	1,  // 3: tombola.v1.OfferEvidenceResponse.answers:type_name -> tombola.v1.OfferEvidenceResponse.Answer
+	6,  // 4: tombola.v1.DisputeNews.cursor:type_name -> tombola.v1.DisputeCursor
+	3,  // 5: tombola.v1.DisputeNews.disputes:type_name -> tombola.v1.Dispute
+	3,  // 6: tombola.v1.ListDisputesResponse.disputes:type_name -> tombola.v1.Dispute
+	2,  // 7: tombola.v1.KeptVerdict.evidence:type_name -> tombola.v1.Evidence
+	3,  // 8: tombola.v1.DocketService.FileDispute:input_type -> tombola.v1.Dispute
+	4,  // 9: tombola.v1.DocketService.OfferEvidence:input_type -> tombola.v1.OfferEvidenceRequest
+	9,  // 10: tombola.v1.DocketService.ListDisputes:input_type -> tombola.v1.ListDisputesRequest
+	11, // 11: tombola.v1.DocketService.GetDispute:input_type -> tombola.v1.GetDisputeRequest
+	8,  // 12: tombola.v1.DocketService.FileDispute:output_type -> tombola.v1.FileDisputeResponse
+	5,  // 13: tombola.v1.DocketService.OfferEvidence:output_type -> tombola.v1.OfferEvidenceResponse
+	10, // 14: tombola.v1.DocketService.ListDisputes:output_type -> tombola.v1.ListDisputesResponse
+	3,  // 15: tombola.v1.DocketService.GetDispute:output_type -> tombola.v1.Dispute
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_docket_proto_init() }
@@ -499,14 +923,13 @@ func file_tombola_v1_docket_proto_init() {
 	if File_tombola_v1_docket_proto != nil {
 		return
 	}
-	file_tombola_v1_ledger_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_docket_proto_rawDesc), len(file_tombola_v1_docket_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   6,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1869,84 +1869,6 @@ func (x *OverturnRequest) GetId() []byte {
 	return nil
 }
 
-type Evidence struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The conviction's id.
-	Conviction []byte `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
-	// The Source statement, which comes with the source.
-	SourceStatement []byte `protobuf:"bytes,2,opt,name=source_statement,json=sourceStatement,proto3" json:"source_statement,omitempty"`
-	Source          []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
-	WorkerOutput    []byte `protobuf:"bytes,4,opt,name=worker_output,json=workerOutput,proto3" json:"worker_output,omitempty"`
-	RefereeOutput   []byte `protobuf:"bytes,5,opt,name=referee_output,json=refereeOutput,proto3" json:"referee_output,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Evidence) Reset() {
-	*x = Evidence{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Evidence) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Evidence) ProtoMessage() {}
-
-func (x *Evidence) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
-func (*Evidence) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Evidence) GetConviction() []byte {
-	if x != nil {
-		return x.Conviction
-	}
-	return nil
-}
-
-func (x *Evidence) GetSourceStatement() []byte {
-	if x != nil {
-		return x.SourceStatement
-	}
-	return nil
-}
-
-func (x *Evidence) GetSource() []byte {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *Evidence) GetWorkerOutput() []byte {
-	if x != nil {
-		return x.WorkerOutput
-	}
-	return nil
-}
-
-func (x *Evidence) GetRefereeOutput() []byte {
-	if x != nil {
-		return x.RefereeOutput
-	}
-	return nil
-}
-
 type KeepEvidenceResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1955,7 +1877,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +1889,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +1902,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 type GetEvidenceRequest struct {
@@ -1994,7 +1916,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +1928,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +1941,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2053,7 +1975,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +1987,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2000,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2149,7 +2071,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2083,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2096,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2201,14 +2123,16 @@ type SyncRequest struct {
 	// If it is not 0 and more channels than this have changed, they are left out.
 	MaxChannels uint32 `protobuf:"varint,4,opt,name=max_channels,json=maxChannels,proto3" json:"max_channels,omitempty"`
 	// The channels of these names are sent whether or not they have changed.
-	Channels      []string `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
+	Channels []string `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
+	// A gateway sets it to hear of disputes: empty at first, and then as in the last response.
+	Disputes      *DisputeCursor `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2144,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2157,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2271,6 +2195,13 @@ func (x *SyncRequest) GetChannels() []string {
 	return nil
 }
 
+func (x *SyncRequest) GetDisputes() *DisputeCursor {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
 // Only deleted channels are ever removed. Records that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2295,14 +2226,17 @@ type SyncResponse struct {
 	Revoked []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// Only the channels that were named are here: too many have changed, or a deletion since that version is forgotten.
 	// For the latter, a request without max_channels is refused as after a restore.
-	ChannelsLeftOut bool `protobuf:"varint,13,opt,name=channels_left_out,json=channelsLeftOut,proto3" json:"channels_left_out,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ChannelsLeftOut bool         `protobuf:"varint,13,opt,name=channels_left_out,json=channelsLeftOut,proto3" json:"channels_left_out,omitempty"`
+	Disputes        *DisputeNews `protobuf:"bytes,30,opt,name=disputes,proto3" json:"disputes,omitempty"`
+	// For a gateway that has synced before: the convictions for which the bonds of these workers are held.
+	Convictions   []*Conviction `protobuf:"bytes,31,rep,name=convictions,proto3" json:"convictions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2248,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2261,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2428,6 +2362,20 @@ func (x *SyncResponse) GetChannelsLeftOut() bool {
 	return false
 }
 
+func (x *SyncResponse) GetDisputes() *DisputeNews {
+	if x != nil {
+		return x.Disputes
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetConvictions() []*Conviction {
+	if x != nil {
+		return x.Convictions
+	}
+	return nil
+}
+
 type BuyBooksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -2439,7 +2387,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2399,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2412,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2491,7 +2439,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2451,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2464,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2539,7 +2487,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2551,7 +2499,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2564,7 +2512,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -2610,7 +2558,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2570,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2583,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -2674,7 +2622,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2634,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2647,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type ReportRequest struct {
@@ -2720,7 +2668,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2680,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2693,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -2802,7 +2750,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2762,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2775,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -2854,7 +2802,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2814,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2827,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -2928,7 +2876,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +2888,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +2901,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3094,7 +3042,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3054,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3067,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3153,7 +3101,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3113,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3126,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3208,7 +3156,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3168,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3181,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Member) GetName() string {
@@ -3259,7 +3207,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3219,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3232,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3302,7 +3250,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3314,7 +3262,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3327,7 +3275,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 type RemoveMemberRequest struct {
@@ -3339,7 +3287,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3299,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3312,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3382,7 +3330,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3342,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3355,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 type BackupResponse struct {
@@ -3419,7 +3367,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3379,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3392,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -3499,7 +3447,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3459,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3472,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -3958,7 +3906,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +3918,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +3931,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4028,7 +3976,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +3988,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4001,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4096,7 +4044,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4056,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4069,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4178,7 +4126,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4138,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4151,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4230,7 +4178,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4242,7 +4190,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4255,7 +4203,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4273,7 +4221,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4285,7 +4233,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4298,7 +4246,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type GetNodeRequest struct {
@@ -4309,7 +4257,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4321,7 +4269,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4334,7 +4282,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 type GetNodeResponse struct {
@@ -4359,7 +4307,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4371,7 +4319,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4384,7 +4332,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4463,7 +4411,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4423,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4480,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4544,7 +4492,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4557,7 +4505,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -4625,7 +4573,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4637,7 +4585,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4650,7 +4598,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -4692,7 +4640,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4704,7 +4652,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4717,7 +4665,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -4745,7 +4693,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4705,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4718,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -4798,7 +4746,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4810,7 +4758,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4823,7 +4771,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -4852,7 +4800,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4864,7 +4812,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4877,7 +4825,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -4921,7 +4869,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4933,7 +4881,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4946,7 +4894,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -5037,7 +4985,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5049,7 +4997,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5062,7 +5010,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -5134,7 +5082,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +5094,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5159,7 +5107,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -5194,7 +5142,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5154,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5167,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -5249,7 +5197,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5261,7 +5209,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5274,7 +5222,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -5309,7 +5257,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5321,7 +5269,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5334,7 +5282,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -5362,7 +5310,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5322,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5335,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -5415,7 +5363,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5427,7 +5375,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5440,7 +5388,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -5472,7 +5420,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5484,7 +5432,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5497,7 +5445,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -5549,7 +5497,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +5509,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5574,7 +5522,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -5603,7 +5551,7 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x18tombola/v1/records.proto\"q\n" +
+	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/docket.proto\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -5758,15 +5706,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
 	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xb9\x01\n" +
-	"\bEvidence\x12\x1e\n" +
-	"\n" +
-	"conviction\x18\x01 \x01(\fR\n" +
-	"conviction\x12)\n" +
-	"\x10source_statement\x18\x02 \x01(\fR\x0fsourceStatement\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\x12#\n" +
-	"\rworker_output\x18\x04 \x01(\fR\fworkerOutput\x12%\n" +
-	"\x0ereferee_output\x18\x05 \x01(\fR\rrefereeOutput\"\x16\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +
 	"\x14KeepEvidenceResponse\"L\n" +
 	"\x12GetEvidenceRequest\x12\x1e\n" +
 	"\n" +
@@ -5787,7 +5727,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
-	"lifeUnixMs\"\xa7\x01\n" +
+	"lifeUnixMs\"\xde\x01\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
@@ -5795,7 +5735,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
 	"lifeUnixMs\x12!\n" +
 	"\fmax_channels\x18\x04 \x01(\rR\vmaxChannels\x12\x1a\n" +
-	"\bchannels\x18\x05 \x03(\tR\bchannels\"\xbc\x04\n" +
+	"\bchannels\x18\x05 \x03(\tR\bchannels\x125\n" +
+	"\bdisputes\x18\x1e \x01(\v2\x19.tombola.v1.DisputeCursorR\bdisputes\"\xab\x05\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -5812,7 +5753,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"lifeUnixMs\x12\x16\n" +
 	"\x06paused\x18\f \x01(\bR\x06paused\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
-	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\"\x87\x02\n" +
+	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\x123\n" +
+	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
+	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\x87\x02\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa6\x01\n" +
@@ -6100,7 +6043,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6129,267 +6072,272 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*RedeemRequest)(nil),              // 24: tombola.v1.RedeemRequest
 	(*ConvictRequest)(nil),             // 25: tombola.v1.ConvictRequest
 	(*OverturnRequest)(nil),            // 26: tombola.v1.OverturnRequest
-	(*Evidence)(nil),                   // 27: tombola.v1.Evidence
-	(*KeepEvidenceResponse)(nil),       // 28: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),         // 29: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),            // 30: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),           // 31: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),                // 32: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),               // 33: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),            // 34: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),           // 35: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                       // 36: tombola.v1.Stub
-	(*LodgeRequest)(nil),               // 37: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),              // 38: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),              // 39: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),             // 40: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),             // 41: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),            // 42: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),       // 43: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),        // 44: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                     // 45: tombola.v1.Member
-	(*Members)(nil),                    // 46: tombola.v1.Members
-	(*ListMembersRequest)(nil),         // 47: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),        // 48: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),              // 49: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),             // 50: tombola.v1.BackupResponse
-	(*Change)(nil),                     // 51: tombola.v1.Change
-	(*Life)(nil),                       // 52: tombola.v1.Life
-	(*RedoRequest)(nil),                // 53: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 54: tombola.v1.RedoResponse
-	(*LastChange)(nil),                 // 55: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),  // 56: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 57: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 58: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 59: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),             // 60: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 61: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 62: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 63: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 64: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 65: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 66: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 67: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 68: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 69: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 70: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 71: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 72: tombola.v1.Change.Lives
-	nil,                                // 73: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 74: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 75: tombola.v1.RedoResponse.Refusal
-	nil,                                // 76: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 77: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 78: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 79: tombola.v1.GetNodeResponse.Archive
-	(*ChannelSettings)(nil),            // 80: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 81: tombola.v1.Account
-	(*Profile)(nil),                    // 82: tombola.v1.Profile
-	(*Channel)(nil),                    // 83: tombola.v1.Channel
-	(*Gateway)(nil),                    // 84: tombola.v1.Gateway
-	(*Operator)(nil),                   // 85: tombola.v1.Operator
-	(*Worker)(nil),                     // 86: tombola.v1.Worker
-	(*Engine)(nil),                     // 87: tombola.v1.Engine
-	(*Rules)(nil),                      // 88: tombola.v1.Rules
-	(*Conviction)(nil),                 // 89: tombola.v1.Conviction
-	(*Day)(nil),                        // 90: tombola.v1.Day
-	(*Draw)(nil),                       // 91: tombola.v1.Draw
+	(*KeepEvidenceResponse)(nil),       // 27: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),         // 28: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),            // 29: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),           // 30: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),                // 31: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),               // 32: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),            // 33: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),           // 34: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                       // 35: tombola.v1.Stub
+	(*LodgeRequest)(nil),               // 36: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),              // 37: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),              // 38: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),             // 39: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),             // 40: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),            // 41: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),       // 42: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),        // 43: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                     // 44: tombola.v1.Member
+	(*Members)(nil),                    // 45: tombola.v1.Members
+	(*ListMembersRequest)(nil),         // 46: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),        // 47: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),              // 48: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),             // 49: tombola.v1.BackupResponse
+	(*Change)(nil),                     // 50: tombola.v1.Change
+	(*Life)(nil),                       // 51: tombola.v1.Life
+	(*RedoRequest)(nil),                // 52: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 53: tombola.v1.RedoResponse
+	(*LastChange)(nil),                 // 54: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),  // 55: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 56: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 57: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 58: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),             // 59: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 60: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 61: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 62: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 63: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 64: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 65: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 66: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 67: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 68: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 69: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 70: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 71: tombola.v1.Change.Lives
+	nil,                                // 72: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 73: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 74: tombola.v1.RedoResponse.Refusal
+	nil,                                // 75: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 76: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 77: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 78: tombola.v1.GetNodeResponse.Archive
+	(*ChannelSettings)(nil),            // 79: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 80: tombola.v1.Account
+	(*Profile)(nil),                    // 81: tombola.v1.Profile
+	(*Channel)(nil),                    // 82: tombola.v1.Channel
+	(*Gateway)(nil),                    // 83: tombola.v1.Gateway
+	(*Operator)(nil),                   // 84: tombola.v1.Operator
+	(*Worker)(nil),                     // 85: tombola.v1.Worker
+	(*Engine)(nil),                     // 86: tombola.v1.Engine
+	(*Rules)(nil),                      // 87: tombola.v1.Rules
+	(*Conviction)(nil),                 // 88: tombola.v1.Conviction
+	(*Day)(nil),                        // 89: tombola.v1.Day
+	(*Draw)(nil),                       // 90: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 91: tombola.v1.DisputeCursor
 	(*Holder)(nil),                     // 92: tombola.v1.Holder
-	(*Book)(nil),                       // 93: tombola.v1.Book
-	(*Fund)(nil),                       // 94: tombola.v1.Fund
-	(*Slice)(nil),                      // 95: tombola.v1.Slice
-	(*Tally)(nil),                      // 96: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 97: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 98: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 99: tombola.v1.ReviewRefundsRequest
-	(*GetFundResponse)(nil),            // 100: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 101: tombola.v1.Payment
+	(*DisputeNews)(nil),                // 93: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 94: tombola.v1.Book
+	(*Fund)(nil),                       // 95: tombola.v1.Fund
+	(*Slice)(nil),                      // 96: tombola.v1.Slice
+	(*Tally)(nil),                      // 97: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 98: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 99: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 100: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 101: tombola.v1.Evidence
+	(*GetFundResponse)(nil),            // 102: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 103: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	80,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	81,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	82,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	80,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	82,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	80,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	83,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	84,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	79,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	80,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	81,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	79,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	81,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	79,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	82,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	83,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	60,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	60,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	85,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	86,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	87,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	88,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	89,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	90,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	59,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	59,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	84,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	85,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	86,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	87,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	88,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	89,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	88,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	91,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	86,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	84,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	87,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	88,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	91,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	81,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	83,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	86,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	84,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	87,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	92,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	61,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	62,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	36,  // 35: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	36,  // 36: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	63,  // 37: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	64,  // 38: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	65,  // 39: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	88,  // 40: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	81,  // 41: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	85,  // 42: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	86,  // 43: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	84,  // 44: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	89,  // 45: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	83,  // 46: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	93,  // 47: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	91,  // 48: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	87,  // 49: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	94,  // 50: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	92,  // 51: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	45,  // 52: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 53: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 54: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 55: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 56: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 57: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 58: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	66,  // 59: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	92,  // 60: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 61: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 62: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 63: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	67,  // 64: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	68,  // 65: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	69,  // 66: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	86,  // 67: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	70,  // 68: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	89,  // 69: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	72,  // 70: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	63,  // 71: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	71,  // 72: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	74,  // 73: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	51,  // 74: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	51,  // 75: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	75,  // 76: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	52,  // 77: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	76,  // 78: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	77,  // 79: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	51,  // 80: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	78,  // 81: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	92,  // 82: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	79,  // 83: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	95,  // 84: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	96,  // 85: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	81,  // 86: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	83,  // 87: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	87,  // 88: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	93,  // 89: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 90: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	89,  // 91: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	73,  // 92: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	96,  // 93: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	52,  // 94: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	55,  // 95: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	45,  // 96: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 97: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 98: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 99: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 100: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 101: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 102: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 103: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	97,  // 104: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	98,  // 105: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	99,  // 106: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 107: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 108: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 109: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 110: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 111: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 112: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 113: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 114: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 115: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 116: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 117: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 118: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 119: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 120: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 121: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 122: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 123: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 124: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 125: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 126: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 127: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 128: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 129: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	92,  // 130: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	58,  // 131: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 132: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 133: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 134: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 135: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 136: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	56,  // 137: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	81,  // 138: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	81,  // 139: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	81,  // 140: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	81,  // 141: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	81,  // 142: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	81,  // 143: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 144: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	100, // 145: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	94,  // 146: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	81,  // 147: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	83,  // 148: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	83,  // 149: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 150: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	85,  // 151: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	85,  // 152: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 153: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	85,  // 154: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	86,  // 155: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	86,  // 156: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 157: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	101, // 158: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	89,  // 159: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	89,  // 160: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 161: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 162: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 163: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 164: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 165: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 166: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 167: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 168: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	87,  // 169: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	87,  // 170: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	92,  // 171: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	59,  // 172: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 173: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 174: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 175: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 176: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 177: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	57,  // 178: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	138, // [138:179] is the sub-list for method output_type
-	97,  // [97:138] is the sub-list for method input_type
-	97,  // [97:97] is the sub-list for extension type_name
-	97,  // [97:97] is the sub-list for extension extendee
-	0,   // [0:97] is the sub-list for field type_name
+	87,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	90,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	85,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	83,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	91,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	87,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	90,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	80,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	82,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	85,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	92,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	93,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	88,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	60,  // 35: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	61,  // 36: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	35,  // 37: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	35,  // 38: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	35,  // 39: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	62,  // 40: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	63,  // 41: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	64,  // 42: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	87,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	80,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	84,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	85,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	88,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	82,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	94,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	90,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	86,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	95,  // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	92,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	44,  // 55: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 56: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 57: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 58: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 59: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 60: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 61: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	65,  // 62: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	92,  // 63: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 64: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 65: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 66: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	66,  // 67: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	67,  // 68: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	68,  // 69: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	85,  // 70: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	69,  // 71: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	88,  // 72: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	71,  // 73: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	62,  // 74: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	70,  // 75: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	73,  // 76: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	50,  // 77: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	50,  // 78: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	74,  // 79: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	51,  // 80: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	75,  // 81: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	76,  // 82: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	50,  // 83: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	77,  // 84: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	92,  // 85: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	78,  // 86: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	96,  // 87: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	97,  // 88: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	80,  // 89: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	82,  // 90: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	86,  // 91: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	94,  // 92: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	35,  // 93: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	88,  // 94: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	72,  // 95: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	97,  // 96: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	51,  // 97: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	54,  // 98: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 99: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 100: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 101: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 102: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 103: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 104: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 105: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 106: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	98,  // 107: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	99,  // 108: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	100, // 109: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 110: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 111: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 112: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 113: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 114: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 115: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 116: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 117: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 118: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 119: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 120: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 121: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 122: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	101, // 123: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	28,  // 124: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	29,  // 125: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	31,  // 126: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	33,  // 127: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	36,  // 128: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	38,  // 129: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	40,  // 130: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	42,  // 131: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	43,  // 132: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	92,  // 133: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 134: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	46,  // 135: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	44,  // 136: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	47,  // 137: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	48,  // 138: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	52,  // 139: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 140: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	80,  // 141: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	80,  // 142: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	80,  // 143: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	80,  // 144: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	80,  // 145: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	80,  // 146: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 147: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	102, // 148: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	95,  // 149: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	80,  // 150: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	82,  // 151: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	82,  // 152: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 153: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	84,  // 154: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	84,  // 155: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 156: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	84,  // 157: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	85,  // 158: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	85,  // 159: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 160: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	103, // 161: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	88,  // 162: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	88,  // 163: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 164: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	101, // 165: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 166: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 167: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 168: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 169: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 170: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 171: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	86,  // 172: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	86,  // 173: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	92,  // 174: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 175: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 176: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 177: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 178: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	49,  // 179: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	53,  // 180: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 181: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	141, // [141:182] is the sub-list for method output_type
+	100, // [100:141] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6398,10 +6346,11 @@ func file_tombola_v1_ledger_proto_init() {
 		return
 	}
 	file_tombola_v1_fund_proto_init()
+	file_tombola_v1_docket_proto_init()
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -6427,7 +6376,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[67].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6438,7 +6387,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   80,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
@@ -59,6 +61,8 @@ type Fleet struct {
 	load    atomic.Pointer[Load]
 	// reach is how many gateways the ledger now gives each worker.
 	reach atomic.Uint32
+	// filings has the verdict that is being filed against each cheat.
+	filings singleflight.Group
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler
@@ -242,6 +246,7 @@ func (f *Fleet) Apply(update registry.Update) {
 			f.config.Events.Convicted(proof.Key(w.GetKey()), w.GetOperator(), w.GetOverturned())
 		}
 	}
+	f.docket.Hear(update.GetDisputes())
 	f.reach.Store(update.GetRules().GetGatewaysPerWorker())
 	f.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
 	topCap := f.config.Registry.TopRateCap()

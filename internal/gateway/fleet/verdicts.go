@@ -3,45 +3,93 @@ package fleet
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"slices"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
-	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// takeVerdict bans a cheat here at once, and files its conviction, in case the referee cannot reach the ledger.
+// A referee sends its verdict to every gateway, and files the conviction itself. Gateways file it only if the referee
+// does not. They take turns, which are counted in reads of the ledger and not in time. So while the ledger is slow or
+// down no turn passes, and when it returns they do not all file at once.
+
+const (
+	// firstTurn leaves the referee one whole interval between two reads.
+	firstTurn = 2
+	// convictTimeout is for one call. A verdict that is not answered waits for its turn again.
+	convictTimeout = 3 * time.Second
+)
+
+// takeVerdict bans a cheat here at once, and keeps that ban until the registry has taken its place.
 func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 	if l.Peer().Role != proof.RoleReferee {
 		return errors.New("only a referee may send a verdict")
 	}
-	f, cheat := l.fleet, verdict.Claim.Worker
-	if f.config.Registry.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
-		f.countVerdict(cheat, 0) // The referee's result follows, and must find the ban applied.
-		return nil
-	}
-	f.countVerdict(cheat, 1)
-	output := l.claimed(&verdict.Claim)
+	f, cheat, output := l.fleet, verdict.Claim.Worker, l.claimed(&verdict.Claim)
+	f.countVerdict(cheat, 1) // The referee's result follows, and must find the ban applied.
 	go func() {
-		defer f.countVerdict(cheat, -1)
-		request := verdict.Request()
-		conviction, err := f.config.Ledger.Convict(ctx, request)
-		if err != nil {
-			slog.Warn("could not file a referee's verdict", "worker", cheat, "error", err)
+		turn := firstTurn // The gateway that brought the dispute goes first.
+		if output == nil {
+			turn = filingTurn(cheat, f.config.Name, f.config.Registry.Gateways())
+		}
+		f.awaitConviction(ctx, verdict, turn)
+		f.countVerdict(cheat, -1)
+		// The referee gives the ledger the rest of the evidence.
+		if c := f.config.Registry.Conviction(cheat); output != nil && bytes.Equal(c.GetReceipt(), canon.Marshal(&verdict.Claim)) {
+			f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: c.GetId(), WorkerOutput: output})
+		}
+	}()
+	return nil
+}
+
+// filingTurn returns after how many reads a gateway files a verdict on another's dispute. One gateway has the first
+// such turn, and each later turn has twice as many, so the last of 255 files after ten reads.
+func filingTurn(cheat proof.Key, self string, gateways []*v1.Gateway) int {
+	index := slices.IndexFunc(gateways, func(g *v1.Gateway) bool { return g.GetName() == self })
+	rank := uint(len(gateways))
+	if index >= 0 {
+		rank = (uint(index) + uint(binary.BigEndian.Uint16(cheat[:]))) % uint(len(gateways))
+	}
+	return firstTurn + bits.Len(rank+1)
+}
+
+// awaitConviction returns once the registry shows the cheat's ban, or all that came of this gateway's own filing, or ctx has ended.
+func (f *Fleet) awaitConviction(ctx context.Context, verdict *work.Verdict, turn int) {
+	registry, cheat := f.config.Registry, verdict.Claim.Worker
+	for reads := 0; registry.Worker(cheat).GetStanding() != v1.Worker_STANDING_BANNED; reads++ {
+		if reads == turn {
+			// One verdict against a cheat is enough, so its others wait for that one's outcome.
+			answered, _, _ := f.filings.Do(cheat.String(), func() (any, error) { return f.file(ctx, verdict), nil })
+			if reads = 0; answered == verdict {
+				return
+			}
+		}
+		if !registry.AwaitRead(ctx) {
 			return
 		}
-		if output != nil && bytes.Equal(conviction.Receipt, request.Receipt) {
-			// The referee gives the ledger the rest.
-			go f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: conviction.Id, WorkerOutput: output})
-		}
-		// After this, any view of the ledger that is fresh enough to dispatch under has the conviction.
-		pace.Sleep(ctx, registry.MaxAge)
-	}()
+	}
+}
+
+// file returns the verdict once the ledger has taken or refused it, and the registry is newer than that. Otherwise it returns nil.
+func (f *Fleet) file(ctx context.Context, verdict *work.Verdict) *work.Verdict {
+	call, cancel := context.WithTimeout(ctx, convictTimeout)
+	defer cancel()
+	_, err := f.config.Ledger.Convict(call, verdict.Request())
+	if err != nil {
+		slog.Warn("could not file a referee's verdict", "worker", verdict.Claim.Worker, "error", err)
+	}
+	if (err == nil || client.Refused(err)) && f.config.Registry.AwaitRead(ctx) {
+		return verdict
+	}
 	return nil
 }
 

@@ -9,5 +9,23 @@ import (
 func (d *Registry) Confirm(ctx context.Context) bool {
 	called := time.Now()
 	d.Refresh(ctx)
-	return !d.view.Load().freshUntil.Before(called.Add(MaxAge))
+	return d.readSince(called)
+}
+
+// AwaitRead returns once a read that began after the call has been applied. It causes none, and reports false if ctx has ended.
+func (d *Registry) AwaitRead(ctx context.Context) bool {
+	for called := time.Now(); ; {
+		select {
+		case <-*d.next.Load():
+		case <-ctx.Done():
+			return false
+		}
+		if d.readSince(called) {
+			return true
+		}
+	}
+}
+
+func (d *Registry) readSince(t time.Time) bool {
+	return !d.view.Load().freshUntil.Before(t.Add(MaxAge))
 }

@@ -3,6 +3,7 @@
 package registry
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -87,12 +88,14 @@ type view struct {
 	gateways   map[string]*v1.Gateway
 	engines    map[string]*v1.Engine
 	revoked    map[[2]string]*v1.Holder
+	// convictions has each worker's last, of those that were made since the first read.
+	convictions map[proof.Key]*v1.Conviction
 }
 
 // New returns an empty registry, whose channels may take that much memory.
 func New(ledger Ledger, bytes int) *Registry {
 	d := &Registry{ledger: ledger, channels: newShelf(bytes), hurry: make(chan struct{}, 1)}
-	d.request.MaxChannels = uint32(d.channels.most)
+	d.request.MaxChannels, d.request.Disputes = uint32(d.channels.most), new(v1.DisputeCursor)
 	d.view.Store(new(view))
 	d.next.Store(new(make(chan struct{})))
 	return d
@@ -128,18 +131,19 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	if err != nil {
 		return Update{}, err
 	}
-	d.request.Version = changes.GetVersion()
+	d.request.Version, d.request.Disputes = changes.GetVersion(), cmp.Or(changes.GetDisputes().GetCursor(), d.request.Disputes)
 	old := d.view.Load()
 	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
 	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
 	d.view.Store(&view{
-		freshUntil: update.FreshUntil,
-		paused:     changes.GetPaused(),
-		accounts:   merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
-		workers:    merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
-		gateways:   merged(old.gateways, changes.GetGateways(), (*v1.Gateway).GetName),
-		engines:    merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
-		revoked:    merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
+		freshUntil:  update.FreshUntil,
+		paused:      changes.GetPaused(),
+		accounts:    merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
+		workers:     merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
+		gateways:    merged(old.gateways, changes.GetGateways(), (*v1.Gateway).GetName),
+		engines:     merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
+		revoked:     merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
+		convictions: merged(old.convictions, changes.GetConvictions(), func(c *v1.Conviction) proof.Key { return proof.Key(c.GetWorker()) }),
 	})
 	return update, nil
 }
@@ -266,6 +270,11 @@ func (d *Registry) TopRateCap() (top ticket.Rate) {
 
 // Worker returns nil for a key that has not joined.
 func (d *Registry) Worker(key proof.Key) *v1.Worker { return d.view.Load().workers[key] }
+
+// Conviction returns a worker's last, or nil if it has had none since the gateway started.
+func (d *Registry) Conviction(worker proof.Key) *v1.Conviction {
+	return d.view.Load().convictions[worker]
+}
 
 // Revoked reports whether the keys of this role and name are refused.
 func (d *Registry) Revoked(role proof.Role, name string) bool {

@@ -65,6 +65,13 @@ func (c *Client) Node(address string) tombolav1connect.LedgerServiceClient {
 // Its caller must then forget all that it has learnt from the ledger.
 func Restored(err error) bool { return connect.CodeOf(err) == connect.CodeAborted }
 
+// Refused reports whether the ledger gave an answer that asking again would not change.
+func Refused(err error) bool {
+	return slices.Contains([]connect.Code{
+		connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists, connect.CodePermissionDenied, connect.CodeFailedPrecondition,
+	}, connect.CodeOf(err))
+}
+
 // Close drops the connections. Calls under way end with their contexts.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

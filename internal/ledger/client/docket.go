@@ -11,8 +11,9 @@ func (c *Client) Nodes() []string { return c.network.Nodes() }
 
 // Dockets returns a maker of clients of a node's docket. Their connections are their own, so that no other call waits behind evidence.
 func (c *Client) Dockets() func(address string) tombolav1connect.DocketServiceClient {
-	caller := &http.Client{Transport: c.transport.Clone()}
-	return func(address string) tombolav1connect.DocketServiceClient {
-		return tombolav1connect.NewDocketServiceClient(caller, "https://"+address, options()...)
-	}
+	return (&Client{transport: c.transport.Clone()}).docket
+}
+
+func (c *Client) docket(address string) tombolav1connect.DocketServiceClient {
+	return tombolav1connect.NewDocketServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
 }

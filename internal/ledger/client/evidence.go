@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,23 +37,36 @@ func EvidenceTimeout(bytes int) time.Duration {
 // Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
 // Nothing depends on that but a later replay, so it only logs a failure.
 func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) {
-	ctx, cancel := context.WithTimeout(ctx, EvidenceTimeout(proto.Size(evidence)))
-	defer cancel()
 	apart := &Client{transport: c.transport.Clone()}
 	defer apart.Close()
 	var nodes sync.WaitGroup
 	for _, address := range c.network.Nodes() {
 		nodes.Go(func() {
-			_, err := apart.Node(address).KeepEvidence(ctx, evidence)
-			for connect.CodeOf(err) == connect.CodeUnavailable && pace.Sleep(ctx, depositPause) {
-				_, err = apart.Node(address).KeepEvidence(ctx, evidence)
-			}
-			if err != nil {
+			if err := apart.deposit(ctx, address, evidence); err != nil {
 				slog.Warn("a ledger node did not keep a conviction's evidence", "node", address, "conviction", fmt.Sprintf("%x", evidence.Conviction), "error", err)
 			}
 		})
 	}
 	nodes.Wait()
+}
+
+// deposit waits for its turn for as long as the node answers. It gives up a node that fails for EvidenceTimeout.
+func (c *Client) deposit(ctx context.Context, address string, evidence *pb.Evidence) error {
+	docket, size := c.docket(address), proto.Size(evidence)
+	offer := &pb.OfferEvidenceRequest{Offers: []*pb.Dispute{{EvidenceBytes: uint64(size)}}}
+	for deadline := time.Now().Add(EvidenceTimeout(size)); ; {
+		call, cancel := context.WithDeadline(ctx, deadline)
+		turn, err := docket.OfferEvidence(call, offer)
+		waiting := err == nil && !slices.Contains(turn.Answers, pb.OfferEvidenceResponse_ANSWER_SEND)
+		if err == nil && !waiting {
+			_, err = c.Node(address).KeepEvidence(call, evidence)
+		}
+		if cancel(); waiting {
+			deadline = time.Now().Add(EvidenceTimeout(size))
+		} else if connect.CodeOf(err) != connect.CodeUnavailable || !pace.Sleep(ctx, depositPause) {
+			return err
+		}
+	}
 }
 
 // Evidence returns all that the nodes have for a conviction, as soon as that is whole. It fails only if none answers soundly.

@@ -1,16 +1,13 @@
 package docket
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/time/rate"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -22,6 +19,8 @@ import (
 type Config struct {
 	Network proof.Key
 	Nodes   Nodes
+	// Polls has it list every node's disputes, as a referee must. Otherwise it knows what Hear is told.
+	Polls bool
 	// Outbox keeps what was filed here until the nodes have it, if it is set.
 	Outbox *Store
 	// Holds is told how many bytes of evidence are in memory. It must not wait. Past MaxBytes, a dispute is filed without.
@@ -39,9 +38,10 @@ type Docket struct {
 
 	mu sync.Mutex
 	// own holds what was filed here, and listed what each node last said.
-	own       map[proof.Hash]record
-	listed    map[string]map[proof.Hash]record
-	answering map[string]bool
+	own    map[proof.Hash]record
+	listed map[string]map[proof.Hash]record
+	// unconfirmed holds what only a former leader has said.
+	unconfirmed map[proof.Hash]record
 	// filings is in the order of sending. stirred is closed at each change.
 	filings      []*filing
 	sendingBytes int
@@ -57,6 +57,8 @@ type View struct {
 	// Doubted holds the outputs that nobody has checked, oldest first.
 	Doubted []Claim
 	failed  map[output]bool
+	// staleAt is when time alone may change it.
+	staleAt time.Time
 }
 
 // A Claim is an output that awaits a ruling.
@@ -65,7 +67,11 @@ type Claim struct {
 	// Rival is a worker whose output differs, if there is one.
 	Rival   proof.Key
 	FiledAt time.Time
+	// EvidenceFollows says that it cannot be heard yet, since only its gateway has the evidence.
+	EvidenceFollows bool
 }
+
+func (c *Claim) pair() pair { return pair{c.Worker, c.Rival} }
 
 type output struct {
 	channel string
@@ -79,7 +85,7 @@ func (v *View) Failed(channel string, hash proof.Hash) bool { return v.failed[ou
 func New(config Config) *Docket {
 	d := &Docket{
 		config: config, changed: make(chan struct{}, 1), stirred: make(chan struct{}), doubts: rate.NewLimiter(doubtBytesPerSecond, doubtBurst),
-		own: map[proof.Hash]record{}, listed: map[string]map[proof.Hash]record{}, answering: map[string]bool{},
+		own: map[proof.Hash]record{}, listed: map[string]map[proof.Hash]record{},
 	}
 	if config.Outbox != nil {
 		d.resume()
@@ -103,19 +109,24 @@ func signal(c chan<- struct{}) {
 func (d *Docket) Run(ctx context.Context, tell func(*View)) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	loops.Go(func() { d.config.Nodes.each(ctx, d.follow) })
-	loops.Go(func() { d.config.Nodes.each(ctx, d.pass) })
+	if d.config.Polls {
+		loops.Go(func() { d.config.Nodes.each(ctx, d.poll) })
+	}
+	loops.Go(func() { d.config.Nodes.each(ctx, d.deliver) })
 	if d.config.Outbox != nil {
 		go d.keep(ctx) // A disk that hangs must not keep the process from ending.
 	}
-	for {
+	for stale := time.NewTimer(keptFor); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-d.changed:
-			d.view.Store(merge(d.records()))
-			tell(d.View())
+		case <-stale.C:
 		}
+		view := merge(d.records())
+		d.view.Store(view)
+		tell(view)
+		stale.Reset(time.Until(view.staleAt))
 	}
 }
 
@@ -128,7 +139,7 @@ func (d *Docket) records() map[proof.Hash]record {
 	for _, listed := range d.listed {
 		maps.DeleteFunc(listed, expired)
 		for id, r := range listed {
-			if known, ok := all[id]; !ok || r.ruling > known.ruling {
+			if known, ok := all[id]; !ok || r.ruling > known.ruling || r.ruling == known.ruling && !r.promised {
 				all[id] = r
 			}
 		}
@@ -138,6 +149,8 @@ func (d *Docket) records() map[proof.Hash]record {
 		case ok && listed.ruling > own.ruling:
 			d.own[id] = listed
 			continue
+		case ok && listed.ruling == own.ruling:
+			own.promised = listed.promised
 		case !ok && own.ruling == Open && !own.lapsesAt.IsZero() && !time.Now().Before(own.lapsesAt):
 			own.ruling = Rejected // No referee will hear of it, and its bytes stay barred.
 		}
@@ -146,17 +159,29 @@ func (d *Docket) records() map[proof.Hash]record {
 	return all
 }
 
+// promisedFor is how long a dispute whose evidence does not come has its worker's jobs checked. Its gateway may be lost for good.
+// Its bytes stay barred, and it is open again if the evidence comes.
+const promisedFor = time.Minute
+
 func merge(records map[proof.Hash]record) *View {
-	v := &View{Accused: map[proof.Key]bool{}, failed: map[output]bool{}}
+	v := &View{Accused: map[proof.Key]bool{}, failed: map[output]bool{}, staleAt: time.Now().Add(time.Hour)}
 	for _, r := range records {
 		var receipt proof.Receipt
 		if r.ruling == Cleared || canon.Unmarshal(r.receipt, &receipt) != nil {
 			continue
 		}
+		claim := Claim{receipt, r.rival, r.filedAt, r.evidenceFollows()}
 		if r.ruling == Doubted {
-			v.Doubted = append(v.Doubted, Claim{receipt, r.rival, r.filedAt})
-		} else if v.failed[output{receipt.Job.Channel, receipt.Output}] = true; r.ruling == Open {
-			v.Open, v.Accused[receipt.Worker] = append(v.Open, Claim{receipt, r.rival, r.filedAt}), true
+			v.Doubted = append(v.Doubted, claim)
+			continue
+		}
+		v.failed[output{receipt.Job.Channel, receipt.Output}] = true
+		if r.ruling != Open || claim.EvidenceFollows && time.Since(r.filedAt) >= promisedFor {
+			continue
+		}
+		v.Open, v.Accused[receipt.Worker] = append(v.Open, claim), true
+		if lapse := r.filedAt.Add(promisedFor); claim.EvidenceFollows && lapse.Before(v.staleAt) {
+			v.staleAt = lapse
 		}
 	}
 	for _, claims := range [][]Claim{v.Open, v.Doubted} {
@@ -165,80 +190,39 @@ func merge(records map[proof.Hash]record) *View {
 	return v
 }
 
-// follow keeps what a node last said while it is out of reach.
-func (d *Docket) follow(ctx context.Context, address string) {
+// poll keeps what a node last said while it is out of reach.
+func (d *Docket) poll(ctx context.Context, address string) {
 	d.config.Nodes.follow(ctx, address, func(disputes []*pb.Dispute, all bool, err error) bool {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		if d.answering[address] != (err == nil) {
-			d.answering[address] = err == nil
-			d.stir()
+		if err == nil && all {
+			delete(d.listed, address)
+			signal(d.changed)
 		}
-		if err != nil || !all && len(disputes) == 0 {
-			return true
-		}
-		if all {
-			d.listed[address] = map[proof.Hash]record{}
-		}
-		for _, listed := range disputes {
-			id := proof.Sum(listed.Receipt)
-			d.listed[address][id] = recordOf(listed, filedAt(listed))
-			// Full nodes drop a ruling first, perhaps before this one has copied it.
-			if own, known := d.own[id]; known && own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
-				d.enqueue(id, own, own.claim())
-			}
-		}
-		signal(d.changed)
+		d.take(d.listedBy(address), disputes)
 		return true
 	})
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.listed, address)
-	delete(d.answering, address)
-	if len(d.filings) > 0 {
-		d.finish() // It may be all that they waited for.
-	}
 }
 
-// ErrNoEvidence says that no node that answered has a claim's evidence. They were all of them, or a majority that have the claim.
-var ErrNoEvidence = errors.New("no ledger node has kept its evidence")
+func (d *Docket) listedBy(address string) map[proof.Hash]record {
+	if d.listed[address] == nil {
+		d.listed[address] = map[proof.Hash]record{}
+	}
+	return d.listed[address]
+}
 
-// Evidence returns a claim's source and output, and the other renditions that were made with it, from the first node that has them.
-func (d *Docket) Evidence(ctx context.Context, receipt *proof.Receipt) (*pb.Evidence, []proof.Profile, error) {
-	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
-	defer cancel()
-	nodes := d.config.Nodes.Addresses()
-	request, answers := &pb.GetDisputeRequest{Receipt: canon.Marshal(receipt)}, make(chan *pb.Dispute, len(nodes))
-	var lacking, refused atomic.Int64
-	for _, address := range nodes {
-		go func() {
-			dispute, err := d.config.Nodes.Client(address).GetDispute(ctx, request) // Any one will do.
-			if connect.CodeOf(err) == connect.CodeNotFound {
-				d.mu.Lock()
-				if lacking.Add(1); d.listed[address][proof.Sum(request.Receipt)].receipt != nil {
-					refused.Add(1)
-				}
-				d.mu.Unlock()
-			}
-			answers <- dispute
-		}()
-	}
-	for range nodes {
-		dispute := <-answers
-		if len(dispute.GetEvidence().GetSource()) == 0 || !bytes.Equal(dispute.Receipt, request.Receipt) {
-			continue
+// take adds to what a node has said. It needs the lock.
+func (d *Docket) take(said map[proof.Hash]record, disputes []*pb.Dispute) {
+	for _, listed := range disputes {
+		id := proof.Sum(listed.Receipt)
+		said[id] = recordOf(listed, filedAt(listed))
+		// Full nodes drop a ruling first, perhaps before this one has copied it.
+		if own, known := d.own[id]; known && own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
+			d.enqueue(id, own, own.claim())
 		}
-		err := check(d.config.Network, dispute)
-		beside := make([]proof.Profile, len(dispute.Beside))
-		for i := range beside {
-			err = errors.Join(err, canon.Unmarshal(dispute.Beside[i], &beside[i]))
-		}
-		if err == nil {
-			return dispute.Evidence, beside, nil
-		}
+		signal(d.changed)
 	}
-	if int(lacking.Load()) == len(nodes) || 2*int(refused.Load()) > len(nodes) {
-		return nil, nil, ErrNoEvidence
-	}
-	return nil, nil, errors.New("no ledger node that answered has its evidence")
 }

@@ -32,9 +32,9 @@ var network = proof.Key{1}
 type host struct {
 	dir   string
 	store atomic.Pointer[Store]
-	// fetches counts the calls for evidence.
-	fetches    atomic.Int64
-	fetchTakes time.Duration
+	// fetches counts the calls for evidence, and pieces those that bring some.
+	fetches, pieces atomic.Int64
+	fetchTakes      time.Duration
 	// paused leaves lists and calls for evidence unanswered.
 	paused atomic.Bool
 	// delay says how long a filing takes to come, if it is set.
@@ -53,10 +53,17 @@ func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, 
 }
 
 func (h *host) FileDispute(ctx context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
+	if d.Evidence != nil {
+		h.pieces.Add(1)
+	}
 	if h.delay != nil && !pace.Sleep(ctx, h.delay(d)) {
 		return nil, ctx.Err()
 	}
 	return call(ctx, h, (*Store).FileDispute, d)
+}
+
+func (h *host) OfferEvidence(ctx context.Context, r *pb.OfferEvidenceRequest) (*pb.OfferEvidenceResponse, error) {
+	return call(ctx, h, (*Store).OfferEvidence, r)
 }
 
 func (h *host) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
@@ -116,15 +123,40 @@ func nodesOf(hosts func() []*host) Nodes {
 	}
 }
 
+// follow starts a referee's docket, which polls every node.
 func follow(t *testing.T, hosts []*host, options ...func(*Config)) (*Docket, context.CancelFunc) {
-	config := Config{Network: network, Nodes: nodesOf(func() []*host { return hosts }), MaxBytes: 1 << 20}
+	config := Config{Network: network, Nodes: nodesOf(func() []*host { return hosts }), Polls: true, MaxBytes: 1 << 20}
 	for _, option := range options {
 		option(&config)
 	}
 	d := New(config)
 	ctx, stop := context.WithCancel(t.Context())
 	go d.Run(ctx, func(*View) {})
+	if !config.Polls {
+		go hearLeader(ctx, d, hosts)
+	}
 	return d, stop
+}
+
+// serve starts a gateway's docket.
+func serve(t *testing.T, hosts []*host, options ...func(*Config)) (*Docket, context.CancelFunc) {
+	return follow(t, hosts, append(options, func(c *Config) { c.Polls = false })...)
+}
+
+// hearLeader stands for a gateway's reads of the ledger. The first node that is up leads.
+func hearLeader(ctx context.Context, d *Docket, hosts []*host) {
+	cursor := new(pb.DisputeCursor)
+	pace.Repeat(ctx, askEvery, func() {
+		for _, h := range hosts {
+			if s := h.store.Load(); s != nil {
+				s.HasCopied(nil) // A leader asks at each round.
+				news := s.News(cursor)
+				cursor = news.Cursor
+				d.Hear(news)
+				return
+			}
+		}
+	})
 }
 
 // withOutbox reads a gateway's folder anew at each start.
@@ -154,7 +186,7 @@ func signedBy(worker *identity.Identity, output string) (*proof.Receipt, *pb.Evi
 func TestADisputeOutlastsItsGatewayAndEveryNodesRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
-		gateway, stop := follow(t, hosts)
+		gateway, stop := serve(t, hosts)
 		wrong, evidence := signed("wrong")
 		right, others := signed("right")
 		gateway.Accuse(wrong, proof.Key{}, proof.DefaultLadder(), evidence)
@@ -268,7 +300,7 @@ func TestADisputeThatEveryNodeRefusesAccusesNobodyForLong(t *testing.T) {
 				s.records[proof.Sum(fmt.Append(nil, i))] = record{worker: proof.Key(proof.Sum(fmt.Append(nil, i))), ruling: Open, filedAt: time.Now()}
 			}
 		}
-		gateway, _ := follow(t, hosts)
+		gateway, _ := serve(t, hosts)
 		receipt, evidence := signed("right")
 		gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 		time.Sleep(refusedFor / 2)
@@ -283,7 +315,7 @@ func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) 
 	for _, away := range []time.Duration{0, 2 * keptFor} { // Or its clock is wrong.
 		synctest.Test(t, func(t *testing.T) {
 			hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
-			gateway, kill := follow(t, hosts, withOutbox(t, disk))
+			gateway, kill := serve(t, hosts, withOutbox(t, disk))
 			receipt, evidence := signed("wrong")
 			right, others := signed("right")
 			gateway.Accuse(receipt, proof.Key{}, nil, evidence)
@@ -293,7 +325,7 @@ func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) 
 			kill()
 			time.Sleep(away)
 			synctest.Wait()
-			restarted, _ := follow(t, hosts, withOutbox(t, disk))
+			restarted, _ := serve(t, hosts, withOutbox(t, disk))
 			require.True(t, restarted.View().Failed("news", receipt.Output), "it knows before it serves")
 			for _, h := range hosts {
 				h.start(t)
@@ -313,7 +345,7 @@ func TestUnfiledEvidenceIsOnTheDiskOrCountedAndBounded(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
 			var held atomic.Int64
-			gateway, _ := follow(t, hosts, withOutbox(t, disk), func(c *Config) {
+			gateway, _ := serve(t, hosts, withOutbox(t, disk), func(c *Config) {
 				c.Holds, c.MaxBytes = func(bytes int) { held.Store(int64(bytes)) }, 2500
 			})
 			if !diskWorks {
@@ -354,7 +386,7 @@ func TestLargeEvidenceIsFiledOverASlowLineAndNoFilingBlocksTheRest(t *testing.T)
 			return time.Duration(len(d.Evidence.GetWorkerOutput())) * time.Second / 150_000
 		}}
 		node.start(t)
-		gateway, _ := follow(t, []*host{node}, func(c *Config) { c.MaxBytes = 1 << 30 })
+		gateway, _ := serve(t, []*host{node}, func(c *Config) { c.MaxBytes = 1 << 30 })
 		large := strings.Repeat("x", 8<<20)
 		var receipts []*proof.Receipt
 		for _, output := range []string{"never comes", large, "wrong"} {
@@ -375,7 +407,7 @@ func TestNodesThatAreAddedAreFiledWithAndHeard(t *testing.T) {
 		var named atomic.Int64
 		named.Store(1)
 		growing := func(c *Config) { c.Nodes = nodesOf(func() []*host { return all[:named.Load()] }) }
-		gateway, _ := follow(t, nil, growing)
+		gateway, _ := serve(t, nil, growing)
 		referee, _ := follow(t, nil, growing)
 		time.Sleep(time.Second)
 		all[1].start(t)
@@ -409,7 +441,7 @@ func TestAnOpenDisputeOutlastsTheReplacementOfEveryNode(t *testing.T) {
 		for _, h := range hosts {
 			stops = append(stops, h.join(t, hosts))
 		}
-		gateway, kill := follow(t, hosts)
+		gateway, kill := serve(t, hosts)
 		receipt, evidence := signed("wrong")
 		barred, _ := signed("barred")
 		gateway.Accuse(receipt, proof.Key{}, nil, evidence)

@@ -18,19 +18,20 @@ import (
 func TestADoubtIsKeptAndAccusesNobodyUntilItsOutputFails(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
-		gateway, kill := follow(t, hosts, withOutbox(t, disk))
+		gateway, kill := serve(t, hosts, withOutbox(t, disk))
 		receipt, evidence := signed("unchecked")
 		gateway.Doubt(receipt, nil, evidence)
 		time.Sleep(time.Second)
 		kill()
 		synctest.Wait()
-		gateway, _ = follow(t, hosts[:1], withOutbox(t, disk))
+		gateway, _ = serve(t, hosts[:1], withOutbox(t, disk))
 		hosts[0].start(t)
 		hosts[1].join(t, hosts)
 		referee, _ := follow(t, hosts[1:])
 		time.Sleep(time.Hour)
+		require.Len(t, referee.View().Doubted, 1)
+		require.Empty(t, gateway.View().Doubted, "gateways are not sent what they have no use for")
 		for _, view := range []*View{gateway.View(), referee.View()} {
-			require.Len(t, view.Doubted, 1)
 			require.Empty(t, view.Accused)
 			require.False(t, view.Failed("news", receipt.Output))
 		}

@@ -7,12 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -28,8 +25,19 @@ type filing struct {
 	dispute *pb.Dispute
 	// written says that the outbox has been given it, and kept that it took it.
 	written, kept bool
-	// took has the nodes that have answered, and whether each kept it.
-	took map[string]bool
+	// evidenceBytes is 0 if it has no evidence.
+	evidenceBytes uint64
+	// claimed has the nodes that have taken the claim, and await the evidence.
+	// took has those that have given their last answer, and whether each kept it.
+	claimed, took map[string]bool
+}
+
+func newFiling(id proof.Hash, r record, dispute *pb.Dispute) *filing {
+	f := &filing{id: id, record: r, dispute: dispute, claimed: map[string]bool{}, took: map[string]bool{}}
+	if len(dispute.Evidence.GetSource()) > 0 {
+		f.evidenceBytes = uint64(proto.Size(dispute))
+	}
+	return f
 }
 
 // Accuse files an output that has failed a check. The rival made one that differs, or is zero. It never waits.
@@ -80,14 +88,10 @@ func (d *Docket) file(dispute *pb.Dispute) {
 	signal(d.changed)
 }
 
-// enqueue puts a filing in the place of any other for that receipt. Doubts go last. It needs the lock.
+// enqueue puts a filing in the place of any other for that receipt. It needs the lock.
 func (d *Docket) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
 	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
-	at := len(d.filings)
-	for r.ruling > Doubted && at > 0 && d.filings[at-1].record.ruling == Doubted {
-		at--
-	}
-	d.filings = slices.Insert(d.filings, at, &filing{id: id, record: r, dispute: dispute, took: map[string]bool{}})
+	d.insert(newFiling(id, r, dispute))
 	if len(d.filings) > maxDisputes {
 		waiting := make(map[proof.Hash]record, len(d.filings))
 		for _, f := range d.filings {
@@ -97,6 +101,15 @@ func (d *Docket) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
 		d.dropFilings(func(f *filing) bool { return f.id == least })
 	}
 	d.stir()
+}
+
+// insert puts a filing last, but ahead of all doubts unless it is one. It needs the lock.
+func (d *Docket) insert(f *filing) {
+	at := len(d.filings)
+	for f.record.ruling > Doubted && at > 0 && d.filings[at-1].record.ruling == Doubted {
+		at--
+	}
+	d.filings = slices.Insert(d.filings, at, f)
 }
 
 // dropFilings leaves their disputes open only as long as a node has them, or for refusedFor. It needs the lock.
@@ -120,7 +133,9 @@ func (d *Docket) resume() {
 		if r.ruling > Doubted {
 			d.own[id] = r
 		}
-		d.filings = append(d.filings, &filing{id: id, record: r, dispute: r.claim(), written: true, kept: true, took: map[string]bool{}})
+		f := newFiling(id, r, r.claim())
+		f.written, f.kept, f.evidenceBytes = true, true, r.evidenceBytes
+		d.filings = append(d.filings, f)
 	}
 	slices.SortFunc(d.filings, func(a, b *filing) int { return kept[a.id].filedAt.Compare(kept[b.id].filedAt) })
 }
@@ -138,7 +153,7 @@ func (d *Docket) evidenceBytes() (total int) {
 	return total
 }
 
-// stir follows each change to the filings, or to who can take them. It needs the lock.
+// stir follows each change to the filings. It needs the lock.
 func (d *Docket) stir() {
 	close(d.stirred)
 	d.stirred = make(chan struct{})
@@ -195,67 +210,6 @@ func (d *Docket) keep(ctx context.Context) {
 		d.stir()
 		d.mu.Unlock()
 	}
-}
-
-// pass gives a node the filings, one at a time, while it answers lists.
-func (d *Docket) pass(ctx context.Context, address string) {
-	var next *filing
-	var seen filing
-	for d.await(ctx, func() bool {
-		if next = d.first(func(f *filing) bool { _, answered := f.took[address]; return !answered }); next != nil {
-			seen = *next
-		}
-		return next != nil && d.answering[address]
-	}) {
-		err := d.send(ctx, address, &seen)
-		seen = filing{}
-		switch connect.CodeOf(err) {
-		case connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeFailedPrecondition:
-			slog.Warn("a ledger node did not keep a dispute", "error", err)
-		default:
-			if err != nil {
-				d.putLast(next)
-				pace.Sleep(ctx, askEvery)
-				continue
-			}
-		}
-		d.mu.Lock()
-		next.took[address] = err == nil
-		d.finish()
-		d.mu.Unlock()
-	}
-}
-
-// putLast keeps a filing that fails from holding up the others.
-func (d *Docket) putLast(f *filing) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if i := slices.Index(d.filings, f); i >= 0 {
-		d.filings = append(slices.Delete(d.filings, i, i+1), f)
-	}
-}
-
-func (d *Docket) send(ctx context.Context, address string, f *filing) error {
-	dispute := f.dispute
-	if f.kept && dispute.Ruling <= Open {
-		// Evidence that the disk has lost leaves the claim.
-		if whole, err := d.config.Outbox.GetDispute(ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}); err == nil && check(d.config.Network, whole) == nil {
-			dispute = whole
-		}
-	}
-	count := func(bytes int) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.sendingBytes += bytes
-		d.stir()
-	}
-	bytes := 2 * proto.Size(dispute) // It is there encoded too.
-	count(bytes)
-	defer count(-bytes)
-	ctx, cancel := context.WithTimeout(ctx, client.EvidenceTimeout(proto.Size(dispute)))
-	defer cancel()
-	_, err := d.config.Nodes.Client(address).FileDispute(ctx, dispute)
-	return err
 }
 
 // answers counts the nodes that have answered a filing, and those that kept it.

@@ -82,24 +82,23 @@ type Turns struct {
 	// taken counts turns. The maps have the last of each worker, and of each worker and rival.
 	taken   int
 	workers map[proof.Key]int
-	pairs   map[[2]proof.Key]int
+	pairs   map[pair]int
 }
 
 // Next returns the claim whose turn it is, of those that are ready, or nil.
 func (t *Turns) Next(claims []Claim, ready func(*Claim) bool) (next *Claim) {
 	if len(claims) == 0 || t.workers == nil {
-		t.workers, t.pairs = map[proof.Key]int{}, map[[2]proof.Key]int{}
+		t.workers, t.pairs = map[proof.Key]int{}, map[pair]int{}
 	}
-	pair := func(c *Claim) [2]proof.Key { return [2]proof.Key{c.Worker, c.Rival} }
 	for i := range claims {
 		c := &claims[i]
-		if (next == nil || cmp.Or(t.workers[c.Worker]-t.workers[next.Worker], t.pairs[pair(c)]-t.pairs[pair(next)]) < 0) && ready(c) {
+		if (next == nil || cmp.Or(t.workers[c.Worker]-t.workers[next.Worker], t.pairs[c.pair()]-t.pairs[next.pair()]) < 0) && ready(c) {
 			next = c
 		}
 	}
 	if next != nil {
 		t.taken++
-		t.workers[next.Worker], t.pairs[pair(next)] = t.taken, t.taken
+		t.workers[next.Worker], t.pairs[next.pair()] = t.taken, t.taken
 	}
 	return next
 }

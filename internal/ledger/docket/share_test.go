@@ -41,7 +41,7 @@ func TestOneCheatsDisputesDoNotCrowdOutAnothers(t *testing.T) {
 				for _, h := range hosts {
 					h.start(t).fill(disputes)
 				}
-				gateway, _ := follow(t, hosts[:1])
+				gateway, _ := serve(t, hosts[:1])
 				receipt, evidence := signedBy(second, "wrong")
 				gateway.Accuse(receipt, proof.Key{7}, nil, evidence)
 				for i := range 10 {
@@ -52,12 +52,13 @@ func TestOneCheatsDisputesDoNotCrowdOutAnothers(t *testing.T) {
 				require.NoError(t, gateway.Flush(t.Context()))
 
 				// The other node is as full, and has it only by copying.
-				copier := hosts[1].store.Load()
 				list, err := hosts[0].ListDisputes(t.Context(), &pb.ListDisputesRequest{Era: hosts[0].store.Load().era, Serial: maxDisputes})
 				require.NoError(t, err)
-				_, err = copier.copyAll(t.Context(), hosts[0], list.Disputes)
-				require.NoError(t, err)
-				require.Len(t, copier.records, maxDisputes)
+				c := &copier{store: hosts[1].store.Load(), peer: hosts[0], tries: map[proof.Hash]int{}}
+				c.takeClaims(list.Disputes)
+				require.True(t, c.fetchEvidence(t.Context()))
+				require.Empty(t, c.wanted)
+				require.Len(t, c.store.records, maxDisputes)
 				referee, _ := follow(t, hosts[1:])
 				time.Sleep(time.Second)
 				requireHeard(t, referee, receipt, "wrong")
@@ -108,7 +109,7 @@ func TestADisputeThatNodesTookAndThenDroppedAccusesNobodyForLong(t *testing.T) {
 		node := &host{dir: t.TempDir()}
 		s := node.start(t)
 		go s.Run(t.Context())
-		gateway, _ := follow(t, []*host{node})
+		gateway, _ := serve(t, []*host{node})
 		receipt, evidence := signed("right")
 		gateway.Accuse(receipt, proof.Key{}, nil, evidence)
 		time.Sleep(5 * refusedFor)

@@ -60,6 +60,8 @@ type Store struct {
 	records       map[proof.Hash]record
 	era, serial   uint64
 	evidenceBytes uint64
+	news          newsLog
+	intake        intake
 	// peers has those that have been asked. caughtUp stays set.
 	peers    map[string]peerState
 	caughtUp bool
@@ -74,6 +76,8 @@ type record struct {
 	evidenceBytes uint64
 	// crowdedOut says that there was no room for its evidence, which is then not copied again.
 	crowdedOut bool
+	// promised says that it was filed ahead of its evidence.
+	promised bool
 	// lapsesAt is set on what a Docket has filed, once the nodes have answered. From then it is open only while one of them has it.
 	lapsesAt time.Time
 }
@@ -81,19 +85,39 @@ type record struct {
 func recordOf(d *pb.Dispute, filedAt time.Time) record {
 	var receipt proof.Receipt
 	_ = canon.Unmarshal(d.Receipt, &receipt) // No node keeps one that is malformed.
-	r := record{receipt: d.Receipt, worker: receipt.Worker, ruling: d.Ruling, filedAt: filedAt}
+	r := record{receipt: d.Receipt, worker: receipt.Worker, ruling: d.Ruling, filedAt: filedAt, promised: d.EvidenceFollows}
 	copy(r.rival[:], d.Rival)
 	return r
 }
 
+// A pair is an accused worker, and the rival whose output differed from its own.
+type pair [2]proof.Key
+
+func (r record) pair() pair { return pair{r.worker, r.rival} }
+
+// wantsEvidence reports whether a node would take it.
+func (r record) wantsEvidence() bool {
+	return r.ruling <= Open && r.evidenceBytes == 0 && !r.crowdedOut
+}
+
+func (r record) evidenceFollows() bool { return r.promised && r.wantsEvidence() }
+
 // claim is the dispute without its evidence.
 func (r record) claim() *pb.Dispute {
-	return &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling, Rival: r.rival[:]}
+	return &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling, Rival: r.rival[:], EvidenceFollows: r.evidenceFollows()}
+}
+
+// listed is the dispute as a list has it.
+func (r record) listed() *pb.Dispute {
+	d := r.claim()
+	d.AgeMs, d.EvidenceBytes = uint64(max(time.Since(r.filedAt).Milliseconds(), 0)), r.evidenceBytes
+	return d
 }
 
 // OpenStore reads a node's folder, or makes it.
 func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
 	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, peers: map[string]peerState{}, era: rand.Uint64() | 1}
+	s.news.run, s.intake.covered = rand.Uint64()|1, map[pair]int{}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -146,8 +170,11 @@ func (s *Store) show(id proof.Hash, r record) {
 	defer s.mu.Unlock()
 	s.serial++
 	s.evidenceBytes += r.evidenceBytes - s.records[id].evidenceBytes
+	s.intake.cover(s.records[id], -1)
+	s.intake.cover(r, 1)
 	r.serial = s.serial
 	s.records[id] = r
+	s.noteNews(id, r)
 }
 
 // check refuses a dispute whose parts are not the ones that its worker signed for.
@@ -166,7 +193,22 @@ func check(network proof.Key, d *pb.Dispute) error {
 
 // FileDispute implements the DocketService.
 func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
-	return &pb.FileDisputeResponse{}, s.file(d, time.Now())
+	err := s.file(d, time.Now())
+	if d.Ruling == Open && d.Evidence == nil && !d.EvidenceFollows {
+		// Its gateway has lost the evidence that it may have promised.
+		s.amend(proof.Sum(d.Receipt), func(r *record) { r.promised = false })
+	}
+	return &pb.FileDisputeResponse{}, err
+}
+
+// amend changes a dispute that awaits its evidence, in memory only.
+func (s *Store) amend(id proof.Hash, change func(*record)) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if r := s.records[id]; r.evidenceFollows() {
+		change(&r)
+		s.show(id, r)
+	}
 }
 
 // file keeps a dispute that was first filed at that time, here or elsewhere.
@@ -189,7 +231,7 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 		s.remove(least)
 	}
 	if !known || d.Ruling > r.ruling {
-		r.ruling, r.filedAt = d.Ruling, at
+		r.ruling, r.filedAt, r.promised = d.Ruling, at, d.EvidenceFollows
 		copy(r.rival[:], d.Rival)
 		if err := write(s.path(id, claimSuffix), r.claim()); err != nil {
 			return err
@@ -216,8 +258,8 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 
 // makeRoomForEvidence drops the evidence of those that have more than their share.
 func (s *Store) makeRoomForEvidence(id proof.Hash, newcomer record, size uint64) bool {
-	for newcomer.evidenceBytes = size; s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size); {
-		least := overShare(s.records, id, newcomer, func(r record) uint64 { return r.evidenceBytes })
+	for !s.hasRoom(size) {
+		least := s.givesRoomTo(id, newcomer, size)
 		if least == id || os.RemoveAll(s.path(least, evidenceSuffix)) != nil {
 			return false
 		}
@@ -228,12 +270,25 @@ func (s *Store) makeRoomForEvidence(id proof.Hash, newcomer record, size uint64)
 	return true
 }
 
+func (s *Store) hasRoom(size uint64) bool {
+	return s.evidenceBytes+size <= maxEvidenceBytes && s.fits(size)
+}
+
+// givesRoomTo returns the dispute whose evidence goes first when there is no room for a newcomer's, which may be the newcomer.
+func (s *Store) givesRoomTo(id proof.Hash, newcomer record, size uint64) proof.Hash {
+	newcomer.evidenceBytes = size
+	return overShare(s.records, id, newcomer, func(r record) uint64 { return r.evidenceBytes })
+}
+
 func (s *Store) remove(id proof.Hash) {
 	if err := errors.Join(os.RemoveAll(s.path(id, evidenceSuffix)), os.RemoveAll(s.path(id, claimSuffix))); err != nil {
 		slog.Warn("could not remove an old dispute", "error", err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.serial++
+	s.noteNews(id, s.records[id])
+	s.intake.cover(s.records[id], -1)
 	s.evidenceBytes -= s.records[id].evidenceBytes
 	delete(s.records, id)
 }
@@ -255,6 +310,9 @@ func (s *Store) forget(ids []proof.Hash) {
 	for _, id := range ids {
 		s.remove(id)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.compactNews()
 }
 
 // Run removes old disputes until ctx ends.
@@ -278,6 +336,7 @@ func (s *Store) sweep(now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.era += 2
+	s.compactNews()
 }
 
 // Accused returns the workers against whom this node has an open dispute, or a doubt that can be heard.
@@ -303,9 +362,7 @@ func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest)
 	}
 	for _, r := range s.records {
 		if request.Era != s.era || r.serial > request.Serial {
-			listed := r.claim()
-			listed.AgeMs = uint64(max(time.Since(r.filedAt).Milliseconds(), 0))
-			list.Disputes = append(list.Disputes, listed)
+			list.Disputes = append(list.Disputes, r.listed())
 		}
 	}
 	return list, nil
@@ -321,6 +378,8 @@ func (s *Store) GetDispute(_ context.Context, request *pb.GetDisputeRequest) (*p
 	switch {
 	case r.ruling > Open:
 		return r.claim(), nil // Its evidence was not lost.
+	case r.evidenceFollows():
+		return nil, errors.New("the evidence for that receipt is still at its gateway")
 	case r.receipt == nil || errors.Is(err, fs.ErrNotExist):
 		return nil, money.Refuse(money.Unknown, "this node has no evidence for that receipt")
 	}

@@ -36,6 +36,9 @@ const (
 	// DocketServiceFileDisputeProcedure is the fully-qualified name of the DocketService's FileDispute
 	// RPC.
 	DocketServiceFileDisputeProcedure = "/tombola.v1.DocketService/FileDispute"
+	// DocketServiceOfferEvidenceProcedure is the fully-qualified name of the DocketService's
+	// OfferEvidence RPC.
+	DocketServiceOfferEvidenceProcedure = "/tombola.v1.DocketService/OfferEvidence"
 	// DocketServiceListDisputesProcedure is the fully-qualified name of the DocketService's
 	// ListDisputes RPC.
 	DocketServiceListDisputesProcedure = "/tombola.v1.DocketService/ListDisputes"
@@ -48,7 +51,10 @@ const (
 type DocketServiceClient interface {
 	// Gateway or referee. It answers once the dispute is on the disk. A ruling is never taken back.
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
-	// Gateway, referee or ledger node. The disputes have no evidence.
+	// Gateway or referee. A node takes evidence at a limited rate, so a caller offers it first, and sends what the node asks for.
+	// The call waits up to a second for the node to ask for one piece.
+	OfferEvidence(context.Context, *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error)
+	// Referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
 	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
@@ -71,6 +77,12 @@ func NewDocketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(docketServiceMethods.ByName("FileDispute")),
 			connect.WithClientOptions(opts...),
 		),
+		offerEvidence: connect.NewClient[v1.OfferEvidenceRequest, v1.OfferEvidenceResponse](
+			httpClient,
+			baseURL+DocketServiceOfferEvidenceProcedure,
+			connect.WithSchema(docketServiceMethods.ByName("OfferEvidence")),
+			connect.WithClientOptions(opts...),
+		),
 		listDisputes: connect.NewClient[v1.ListDisputesRequest, v1.ListDisputesResponse](
 			httpClient,
 			baseURL+DocketServiceListDisputesProcedure,
@@ -88,14 +100,24 @@ func NewDocketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // docketServiceClient implements DocketServiceClient.
 type docketServiceClient struct {
-	fileDispute  *connect.Client[v1.Dispute, v1.FileDisputeResponse]
-	listDisputes *connect.Client[v1.ListDisputesRequest, v1.ListDisputesResponse]
-	getDispute   *connect.Client[v1.GetDisputeRequest, v1.Dispute]
+	fileDispute   *connect.Client[v1.Dispute, v1.FileDisputeResponse]
+	offerEvidence *connect.Client[v1.OfferEvidenceRequest, v1.OfferEvidenceResponse]
+	listDisputes  *connect.Client[v1.ListDisputesRequest, v1.ListDisputesResponse]
+	getDispute    *connect.Client[v1.GetDisputeRequest, v1.Dispute]
 }
 
 // FileDispute calls tombola.v1.DocketService.FileDispute.
 func (c *docketServiceClient) FileDispute(ctx context.Context, req *v1.Dispute) (*v1.FileDisputeResponse, error) {
 	response, err := c.fileDispute.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OfferEvidence calls tombola.v1.DocketService.OfferEvidence.
+func (c *docketServiceClient) OfferEvidence(ctx context.Context, req *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error) {
+	response, err := c.offerEvidence.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -124,7 +146,10 @@ func (c *docketServiceClient) GetDispute(ctx context.Context, req *v1.GetDispute
 type DocketServiceHandler interface {
 	// Gateway or referee. It answers once the dispute is on the disk. A ruling is never taken back.
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
-	// Gateway, referee or ledger node. The disputes have no evidence.
+	// Gateway or referee. A node takes evidence at a limited rate, so a caller offers it first, and sends what the node asks for.
+	// The call waits up to a second for the node to ask for one piece.
+	OfferEvidence(context.Context, *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error)
+	// Referee or ledger node. The disputes have no evidence. Gateways hear of them in LedgerService.Sync.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
 	// Referee or ledger node. An open dispute with its evidence, or the ruling that has replaced that.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
@@ -143,6 +168,12 @@ func NewDocketServiceHandler(svc DocketServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(docketServiceMethods.ByName("FileDispute")),
 		connect.WithHandlerOptions(opts...),
 	)
+	docketServiceOfferEvidenceHandler := connect.NewUnaryHandlerSimple(
+		DocketServiceOfferEvidenceProcedure,
+		svc.OfferEvidence,
+		connect.WithSchema(docketServiceMethods.ByName("OfferEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	docketServiceListDisputesHandler := connect.NewUnaryHandlerSimple(
 		DocketServiceListDisputesProcedure,
 		svc.ListDisputes,
@@ -159,6 +190,8 @@ func NewDocketServiceHandler(svc DocketServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case DocketServiceFileDisputeProcedure:
 			docketServiceFileDisputeHandler.ServeHTTP(w, r)
+		case DocketServiceOfferEvidenceProcedure:
+			docketServiceOfferEvidenceHandler.ServeHTTP(w, r)
 		case DocketServiceListDisputesProcedure:
 			docketServiceListDisputesHandler.ServeHTTP(w, r)
 		case DocketServiceGetDisputeProcedure:
@@ -174,6 +207,10 @@ type UnimplementedDocketServiceHandler struct{}
 
 func (UnimplementedDocketServiceHandler) FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.DocketService.FileDispute is not implemented"))
+}
+
+func (UnimplementedDocketServiceHandler) OfferEvidence(context.Context, *v1.OfferEvidenceRequest) (*v1.OfferEvidenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.DocketService.OfferEvidence is not implemented"))
 }
 
 func (UnimplementedDocketServiceHandler) ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error) {
