@@ -1,6 +1,7 @@
 package money
 
 import (
+	"cmp"
 	"io"
 	"slices"
 
@@ -36,6 +37,49 @@ func (spans Spans) With(leadership, count uint64) Spans {
 		}
 	}
 	return append(spans, &moneyv1.Span{Leadership: leadership, First: count, Last: count})
+}
+
+// Without returns the entries that the others lack.
+func (spans Spans) Without(others Spans) Spans {
+	for _, other := range others {
+		var rest Spans
+		for _, s := range spans {
+			if s.Leadership != other.Leadership || s.Last < other.First || other.Last < s.First {
+				rest = append(rest, s)
+				continue
+			}
+			if s.First < other.First {
+				rest = append(rest, &moneyv1.Span{Leadership: s.Leadership, First: s.First, Last: other.First - 1})
+			}
+			if other.Last < s.Last {
+				rest = append(rest, &moneyv1.Span{Leadership: s.Leadership, First: other.Last + 1, Last: s.Last})
+			}
+		}
+		spans = rest
+	}
+	return spans
+}
+
+// Union shares no span with its operands, and joins those that touch.
+func (spans Spans) Union(others Spans) (all Spans) {
+	for _, s := range slices.SortedFunc(slices.Values(slices.Concat(spans, others)), func(a, b *moneyv1.Span) int {
+		return cmp.Or(cmp.Compare(a.Leadership, b.Leadership), cmp.Compare(a.First, b.First))
+	}) {
+		if last := len(all) - 1; last >= 0 && all[last].Leadership == s.Leadership && s.First <= all[last].Last+1 {
+			all[last].Last = max(all[last].Last, s.Last)
+		} else {
+			all = append(all, proto.CloneOf(s))
+		}
+	}
+	return all
+}
+
+// Count returns how many entries the spans have, if none overlap.
+func (spans Spans) Count() (entries uint64) {
+	for _, s := range spans {
+		entries += s.Last - s.First + 1
+	}
+	return entries
 }
 
 func (spans Spans) newest() Spans { return spans[max(len(spans)-keptSpans, 0):] }

@@ -451,13 +451,12 @@ func (x *Batch_Usage) GetPrice() uint64 {
 }
 
 type BackupPart_Head struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Moment  *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
-	History *History               `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
-	// The Raft term of each group.
-	Terms         []uint64 `protobuf:"varint,3,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Moment         *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
+	History        *History               `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	PlaylistGroups uint32                 `protobuf:"varint,3,opt,name=playlist_groups,json=playlistGroups,proto3" json:"playlist_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupPart_Head) Reset() {
@@ -504,11 +503,11 @@ func (x *BackupPart_Head) GetHistory() *History {
 	return nil
 }
 
-func (x *BackupPart_Head) GetTerms() []uint64 {
+func (x *BackupPart_Head) GetPlaylistGroups() uint32 {
 	if x != nil {
-		return x.Terms
+		return x.PlaylistGroups
 	}
-	return nil
+	return 0
 }
 
 var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
@@ -542,18 +541,18 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x06Moment\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x17\n" +
-	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\x9d\x02\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\"\xb0\x02\n" +
 	"\n" +
 	"BackupPart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x125\n" +
 	"\x04head\x18\x02 \x01(\v2!.tombola.money.v1.BackupPart.HeadR\x04head\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\x1a\x83\x01\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x1a\x96\x01\n" +
 	"\x04Head\x120\n" +
 	"\x06moment\x18\x01 \x01(\v2\x18.tombola.money.v1.MomentR\x06moment\x123\n" +
-	"\ahistory\x18\x02 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x12\x14\n" +
-	"\x05terms\x18\x03 \x03(\x04R\x05termsB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
+	"\ahistory\x18\x02 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x12'\n" +
+	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroupsB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
 	file_tombola_money_v1_archive_proto_rawDescOnce sync.Once

@@ -1,0 +1,183 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+// A Set is what some archive files hold. They may be of any of a network's nodes, overlap, and be of several branches of its history.
+type Set struct {
+	fs  vfs.FS
+	key Key
+
+	Backups []*Backup
+	runs    []*run
+	// Damaged has the paths of the files that could not be read whole. The rest of them is used.
+	Damaged []string
+}
+
+// A Backup is a state from which entries can be replayed.
+type Backup struct {
+	Path string
+	Head *moneyv1.BackupPart_Head
+	// Snapshots returns one for each group, the money group first.
+	Snapshots func() ([][]byte, error)
+}
+
+// A run is consecutive entries in one file.
+type run struct {
+	path      string
+	follows   *moneyv1.Mark
+	end       *moneyv1.Moment
+	entries   money.Spans
+	decisions []Decided
+}
+
+// Decided is a decision, with its command and its place. The mark has no hash.
+type Decided struct {
+	*moneyv1.Decision
+	Mark *moneyv1.Mark
+}
+
+// IsFile reports whether a file has the name of an archive's, and whether that is of the key's network.
+func (k Key) IsFile(name string) (archived, own bool) {
+	n, ok := parseName(name)
+	return ok && !n.draft, n.network == k.network
+}
+
+// Read checks every byte of the files, and keeps an index of them.
+func Read(fs vfs.FS, key Key, paths []string) (*Set, error) {
+	parts := make([]Set, len(paths))
+	var reads errgroup.Group
+	reads.SetLimit(min(runtime.GOMAXPROCS(0), 4)) // Each has a whole file in memory.
+	for i, path := range paths {
+		parts[i] = Set{fs: fs, key: key}
+		reads.Go(func() error { return parts[i].index(path) })
+	}
+	all := &Set{fs: fs, key: key}
+	err := reads.Wait()
+	for _, part := range parts {
+		all.Backups, all.runs = append(all.Backups, part.Backups...), append(all.runs, part.runs...)
+		all.Damaged = append(all.Damaged, part.Damaged...)
+	}
+	return all, err
+}
+
+var errDamaged = errors.New("the file is damaged")
+
+func (s *Set) index(path string) error {
+	var err error
+	if name, _ := parseName(s.fs.PathBase(path)); name.kind == backupKind {
+		err = s.indexBackup(path)
+	} else {
+		err = s.readBatches(path, func(b *moneyv1.Batch) { s.indexBatch(path, b) })
+	}
+	if errors.Is(err, errDamaged) {
+		s.Damaged, err = append(s.Damaged, path), nil
+	}
+	return err
+}
+
+func (s *Set) indexBackup(path string) error {
+	head, err := s.readBackup(path, func(*moneyv1.BackupPart) {})
+	if err != nil {
+		return err
+	}
+	s.Backups = append(s.Backups, &Backup{path, head, func() ([][]byte, error) {
+		snapshots := make([][]byte, 1+head.PlaylistGroups)
+		_, err := s.readBackup(path, func(part *moneyv1.BackupPart) { snapshots[part.Group] = append(snapshots[part.Group], part.Data...) })
+		return snapshots, err
+	}})
+	return nil
+}
+
+func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
+	if len(s.runs) == 0 || !bytes.Equal(s.runs[len(s.runs)-1].end.Mark.Hash, b.Follows.GetHash()) {
+		s.runs = append(s.runs, &run{path: path, follows: b.Follows})
+	}
+	r := s.runs[len(s.runs)-1]
+	r.end = b.End
+	for i, entry := range b.Entries {
+		count := b.Follows.GetCount() + uint64(i) + 1
+		r.entries = r.entries.With(entry.Leadership, count)
+		if entry.Decision != nil {
+			entry.Decision.Command = entry.Command
+			r.decisions = append(r.decisions, Decided{entry.Decision, &moneyv1.Mark{Count: count, Leadership: entry.Leadership}})
+		}
+	}
+}
+
+func (s *Set) readFile(path string) ([]byte, error) {
+	file, err := s.fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+func (s *Set) readBatches(path string, use func(*moneyv1.Batch)) error {
+	data, err := s.readFile(path)
+	if err == nil && readFrames(s.key, data, use) {
+		return fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	return err
+}
+
+func (s *Set) readBackup(path string, use func(*moneyv1.BackupPart)) (head *moneyv1.BackupPart_Head, err error) {
+	data, err := s.readFile(path)
+	if err != nil {
+		return nil, err
+	}
+	next, whole := uint64(0), false
+	readFrames(s.key, data, func(part *moneyv1.BackupPart) {
+		if part.Index != next {
+			return
+		}
+		if next, whole = next+1, part.Last; part.Index == 0 {
+			head = part.Head
+		}
+		use(part)
+	})
+	if !whole {
+		return nil, fmt.Errorf("%s: %w", path, errDamaged)
+	}
+	return head, nil
+}
+
+// Batches gives use each batch that ends within a history, from the files that reach a count. It may give one twice.
+func (s *Set) Batches(history money.Spans, from uint64, use func(*moneyv1.Batch)) error {
+	var paths []string
+	for _, r := range s.runs {
+		if r.end.Mark.Count >= from {
+			paths = append(paths, r.path)
+		}
+	}
+	for _, path := range slices.Compact(paths) {
+		err := s.readBatches(path, func(b *moneyv1.Batch) {
+			if history.Has(b.End.Mark) {
+				use(b)
+			}
+		})
+		if err != nil && !errors.Is(err, errDamaged) {
+			return err
+		}
+	}
+	return nil
+}

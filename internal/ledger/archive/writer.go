@@ -1,0 +1,325 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+const (
+	// syncEvery is for entries that nobody waits for, such as gateways'.
+	syncEvery = 250 * time.Millisecond
+	// A file of entries is closed at this age or size.
+	fileAge, fileBytes = 10 * time.Minute, 32 << 20
+	// maxQueuedBytes bounds the entries that wait for a disk that has hung. It is some minutes of a large network's.
+	maxQueuedBytes = 64 << 20
+	// stopPatience is how long a node that is stopping waits for the disk.
+	stopPatience = 10 * time.Second
+)
+
+var errHung = errors.New("its disk has hung")
+
+// Config describes one node's archive.
+type Config struct {
+	FS   vfs.FS
+	Dir  string
+	Node string
+	Key  Key
+	// Backups is how many to keep.
+	Backups int
+	// Freeze returns nil while the node has no state to back up.
+	Freeze func() *Frozen
+	// Usage returns each channel's totals for its newest hours.
+	Usage func() []*moneyv1.Batch_Usage
+}
+
+// Frozen is a node's state at one moment.
+type Frozen struct {
+	Head *moneyv1.BackupPart_Head
+	// Groups write their snapshots, the money group first.
+	Groups []func(io.Writer) error
+}
+
+// A Writer never holds up those who append. If its disk hangs or fails, it drops what waits, and begins again with a backup.
+type Writer struct {
+	folder
+	// These wake the two goroutines that use the disk.
+	entriesDue, backupDue chan struct{}
+
+	mu          sync.Mutex
+	queue       []*moneyv1.Batch
+	queuedBytes int
+	delivered   []*moneyv1.Batch_Delivered
+	usage       []*moneyv1.Batch_Usage
+	// newest is the state after the last entry that was appended.
+	newest *moneyv1.Moment
+	chain  *chain
+	// saved is the count of the newest entry that this folder alone can restore.
+	saved uint64
+	// changed is closed and replaced when saved or an error changes.
+	changed               chan struct{}
+	entriesErr, backupErr error
+	// waitingSince is when the oldest write began that has not succeeded yet, or zero.
+	waitingSince time.Time
+	backedUp     time.Time
+}
+
+// A chain is entries with none missing between them. They can be restored once it has a backup.
+type chain struct {
+	synced    uint64
+	hasBackup bool
+}
+
+// Open makes the folder if there is none. The caller must Run the writer.
+func Open(cfg Config) (*Writer, error) {
+	w := &Writer{
+		entriesDue: make(chan struct{}, 1), backupDue: make(chan struct{}, 1),
+		chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(),
+	}
+	w.Config = cfg
+	return w, w.open()
+}
+
+// Append is money.Hooks.Applied.
+func (w *Writer) Append(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// The node has started, or has loaded a leader's snapshot.
+	jumped := w.newest == nil || !bytes.Equal(w.newest.Mark.Hash, follows.GetHash())
+	if jumped {
+		w.breakChain()
+	}
+	if w.queuedBytes += len(entry.Command); w.queuedBytes > maxQueuedBytes {
+		w.queue, w.queuedBytes = nil, len(entry.Command)
+		w.failEntries(errHung)
+	}
+	if jumped || len(w.queue) == 0 {
+		w.queue = append(w.queue, &moneyv1.Batch{Follows: follows})
+	}
+	batch := w.queue[len(w.queue)-1]
+	batch.Entries, batch.End, w.newest = append(batch.Entries, entry), after, after
+	if entry.Decision != nil {
+		wake(w.entriesDue)
+	}
+}
+
+// AppendDelivered notes an event that the webhook has taken.
+func (w *Writer) AppendDelivered(event *moneyv1.Batch_Delivered) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.entriesErr == nil { // Otherwise the backup that must follow has it.
+		w.delivered = append(w.delivered, event)
+	}
+}
+
+func wake(loop chan<- struct{}) {
+	select {
+	case loop <- struct{}{}:
+	default:
+	}
+}
+
+func (w *Writer) breakChain() {
+	w.chain = &chain{}
+	wake(w.backupDue)
+}
+
+func (w *Writer) failEntries(err error) {
+	if w.entriesErr == nil {
+		slog.Error("could not write the archive; staff's and customers' changes fail until it can", "dir", w.Dir, "error", err)
+	}
+	w.entriesErr = err
+	w.breakChain()
+	w.announce()
+}
+
+func (w *Writer) announce() {
+	if w.chain.hasBackup {
+		w.saved = max(w.saved, w.chain.synced)
+	}
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// Await returns once this folder can restore all that was appended before the call.
+func (w *Writer) Await(ctx context.Context) error {
+	w.mu.Lock()
+	wanted := w.newest.GetMark().GetCount()
+	w.mu.Unlock()
+	for wake(w.entriesDue); ; {
+		w.mu.Lock()
+		saved, changed, err := w.saved, w.changed, w.blocker()
+		w.mu.Unlock()
+		if saved >= wanted {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("the change is made, but the ledger's leader could not write its archive: %w", err)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// blocker returns what keeps new entries from being saved, if anything does.
+func (w *Writer) blocker() error {
+	if w.chain.hasBackup {
+		return w.entriesErr
+	}
+	return cmp.Or(w.entriesErr, w.backupErr)
+}
+
+// Status is how a Writer is doing.
+type Status struct {
+	// Saved is the count of the newest entry that the folder can restore.
+	Saved uint64
+	// Waited is how long it has been trying to save the next.
+	Waited time.Duration
+	// BackupAge counts from Open, until there is a backup.
+	BackupAge time.Duration
+	Failure   error
+}
+
+// Status is quick.
+func (w *Writer) Status() Status {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	s := Status{Saved: w.saved, BackupAge: time.Since(w.backedUp), Failure: cmp.Or(w.entriesErr, w.backupErr)}
+	if !w.waitingSince.IsZero() {
+		s.Waited = time.Since(w.waitingSince)
+	}
+	return s
+}
+
+// Run writes until ctx ends, and then what is left. It fails only if that last write does.
+func (w *Writer) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { w.writeBackups(ctx) })
+	loops.Go(func() { w.writeEntries(ctx) })
+	stopped := make(chan struct{})
+	go func() { loops.Wait(); close(stopped) }()
+	<-ctx.Done()
+	err := errHung
+	select {
+	case <-stopped:
+		err = w.Status().Failure
+	case <-time.After(stopPatience):
+	}
+	if err != nil {
+		return fmt.Errorf("could not write the archive in %s: %w", w.Dir, err)
+	}
+	return nil
+}
+
+func (w *Writer) writeEntries(ctx context.Context) {
+	file, sampler := &entriesFile{folder: &w.folder}, &usageSampler{read: w.Usage}
+	defer file.close()
+	syncs, samples := time.Tick(syncEvery), time.Tick(usageEvery)
+	for stopping := false; !stopping; {
+		select {
+		case <-w.entriesDue:
+		case <-syncs:
+		case <-samples:
+			w.usage = append(w.usage, sampler.changes()...)
+		case <-ctx.Done():
+			w.usage, stopping = append(w.usage, sampler.changes()...), true
+		}
+		if w.flush(file) != nil {
+			pace.Sleep(ctx, time.Second)
+		}
+	}
+}
+
+func (w *Writer) flush(file *entriesFile) error {
+	batches, chain := w.take()
+	if len(batches) == 0 {
+		return nil
+	}
+	err := file.append(batches)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil {
+		w.failEntries(err)
+		return err
+	}
+	if w.entriesErr != nil {
+		slog.Info("the archive is being written again", "dir", w.Dir)
+		wake(w.backupDue)
+	}
+	chain.synced, w.entriesErr = batches[len(batches)-1].End.Mark.Count, nil
+	if w.blocker() == nil {
+		w.waitingSince = time.Time{}
+	}
+	w.announce()
+	return nil
+}
+
+// take empties the queue, and returns the chain that its last entry belongs to.
+func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	batches := w.queue
+	if len(batches) == 0 {
+		if w.newest == nil || len(w.delivered)+len(w.usage) == 0 {
+			return nil, nil
+		}
+		batches = []*moneyv1.Batch{{Follows: w.newest.Mark, End: w.newest}}
+	}
+	last := batches[len(batches)-1]
+	last.Delivered, last.Usage = w.delivered, w.usage
+	w.queue, w.queuedBytes, w.delivered, w.usage = nil, 0, nil, nil
+	w.waitingSince = cmp.Or(w.waitingSince, time.Now())
+	return batches, w.chain
+}
+
+// An entriesFile is the open one, if there is one.
+type entriesFile struct {
+	folder *folder
+	file   vfs.File
+	opened time.Time
+	size   int
+}
+
+func (f *entriesFile) append(batches []*moneyv1.Batch) (err error) {
+	var frames []byte
+	for _, batch := range batches {
+		if frames, err = f.folder.Key.appendFrame(frames, batch); err != nil {
+			return err
+		}
+	}
+	write := func(file io.Writer) error {
+		_, err := file.Write(frames)
+		return err
+	}
+	if f.size >= fileBytes || time.Since(f.opened) >= fileAge {
+		f.close()
+	}
+	if f.file == nil {
+		f.file, err = f.folder.create(f.folder.nextPath(entriesKind), write)
+		f.opened, f.size = time.Now(), 0
+	} else if err = cmp.Or(write(f.file), f.file.Sync()); err != nil {
+		f.close()
+	}
+	f.size += len(frames)
+	return err
+}
+
+func (f *entriesFile) close() {
+	if f.file != nil {
+		_ = f.file.Close() // All that counts as saved has been synced.
+		f.file = nil
+	}
+}
