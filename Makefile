@@ -6,22 +6,21 @@ BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 BUF   := go tool -modfile=tools/buf/go.mod buf
 LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 
-CORES := $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
-
-# The tests of these packages are long, and no real clock can fail them. So they take only the CPU that other tests leave.
+# No real clock can fail the tests of the next three groups, so they take only the CPU that the timed tests leave.
 PATIENT := $(addprefix ./internal/,ledger/money raft/storage gateway/admission ledger/playlist lab/audit lab/report lab/scenario)
-# So do these, which are simulated on one goroutine, where the race detector would only slow them.
+# These are simulated on one goroutine, where the race detector would only slow them.
 SIMULATED := ./internal/ingest/segmenter ./internal/raft/sim ./internal/gateway/scheduler
 # These run many goroutines on a simulated clock. On several threads, two of its timers can fire at once and crash Go's race detector. It finds races on one too.
 ONE_THREAD := $(addprefix ./internal/,ledger/playlink raft gateway/segmentstore gateway/webhook lab/audience)
 # This test of ./internal/ingest can crash it in the same way, and would take too long on one thread. So it runs without.
 STORIES := TestOnlyTheUploaderOnAirIsListedAndLosesNothing
-# The longest of the rest start first.
-LONGEST := ./internal/worker/engine ./internal/worker ./internal/ledger ./internal/ingest
-OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
-IDLE := nice -n 19
+TIMED = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD),$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+# The timed tests keep their files in memory, since a disk that stalls looks like an outage.
+TIMED_TMPDIR ?= /dev/shm
 
-.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated unit-one-thread e2e generate journal dist clean
+MAKEFLAGS += --no-print-directory
+
+.PHONY: run build libraries quick test needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -29,7 +28,7 @@ run: build
 
 # It needs only Go: where npm is missing or fails, the player does without its own libraries.
 build:
-	@if command -v npm >/dev/null; then $(MAKE) --no-print-directory libraries || true; fi
+	@if command -v npm >/dev/null; then $(MAKE) libraries || true; fi
 	$(BUILD) -o bin/ ./cmd/...
 
 # The player's libraries go into the program. Built without them, its page loads them from a CDN.
@@ -45,43 +44,33 @@ quick: libraries
 	go test $$(go list ./... | grep -v /e2e)
 
 test: needs
-	@$(MAKE) --no-print-directory libraries
-	@$(MAKE) --no-print-directory -j5 lint unit
-	@$(MAKE) --no-print-directory e2e
+	@$(MAKE) libraries
+	@$(MAKE) -j --keep-going timed untimed
 
 needs:
 	tools/install-test-needs
 
+timed:
+	@TMPDIR=$(TIMED_TMPDIR) go run ./tools/testrun -skip $(STORIES) $(FLAGS) $(TIMED)
+
+untimed:
+	@nice -n 19 chrt --idle 0 $(MAKE) lint unit-patient unit-simulated unit-one-thread
+
 lint:
-	$(IDLE) go vet ./...
-	$(IDLE) $(LINT) run --allow-parallel-runners
-	$(IDLE) $(BUF) lint
-	cd web && $(IDLE) npm run --silent lint
+	go vet ./...
+	$(LINT) run --allow-parallel-runners
+	$(BUF) lint
+	cd web && npm run --silent lint
 
-unit: unit-timed unit-patient unit-simulated unit-one-thread
+unit-patient:
+	go test -race -timeout 80m $(PATIENT)
 
-# Compiling comes first, since it would crowd tests that run real nodes.
-race-build:
-	go build -race ./...
-
-unit-timed: race-build
-	go test -race -timeout 30m -p $$(($(CORES) / 4 + 1)) -skip $(STORIES) $(LONGEST) $(OTHERS)
-
-unit-patient: race-build
-	$(IDLE) go test -race -timeout 60m $(PATIENT)
-
-unit-one-thread: race-build
-	go test -race -cpu 1 -timeout 60m $(ONE_THREAD)
+unit-one-thread:
+	go test -race -cpu 1 -timeout 80m $(ONE_THREAD)
 
 unit-simulated:
-	$(IDLE) go test -timeout 60m $(SIMULATED)
-	$(IDLE) go test -timeout 60m -run $(STORIES) ./internal/ingest
-
-# These run real processes against real deadlines, so nothing else runs beside them.
-# A large machine runs the lab's long scenarios, which need few cores, beside the short ones.
-e2e:
-	go test -timeout 90m ./e2e
-	go test -timeout 60m -p $$(($(CORES) < 24 ? 1 : 2)) ./e2e/*/
+	go test -timeout 80m $(SIMULATED)
+	go test -timeout 80m -run $(STORIES) ./internal/ingest
 
 generate:
 	$(BUF) generate
