@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
@@ -28,7 +29,12 @@ type ffmpeg struct {
 	layout      layout
 	turns       *turns.Queue
 	// tunables are added to glibc's, and preload has the stubs for unused libraries.
-	tunables, preload string
+	tunables string
+	preload  []*os.File
+	// sandbox, if set, confines each process.
+	sandbox *sandbox
+	// cannotLoad, if set, is told of a process that could not load its program or a library.
+	cannotLoad func()
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
 	inspect func(ctx context.Context, pid int) error
 }

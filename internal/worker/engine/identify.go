@@ -30,11 +30,15 @@ type Build struct {
 
 func (b Build) String() string { return fmt.Sprintf("%s (%s)", b.ID, b.Description) }
 
-// Open is New and then Identify.
+// Open is New and then Identify, with ffmpeg in a sandbox. Whatever decodes a customer's video must use it.
 func Open(ctx context.Context, network *identity.Network) (Engine, Build, error) {
 	engine, err := New(network)
 	if err != nil {
 		return nil, Build{}, err
+	}
+	if in, ok := engine.(*installation); ok {
+		build, err := in.openSandboxed(ctx)
+		return engine, build, err
 	}
 	build, err := Identify(ctx, engine)
 	return engine, build, err
@@ -86,10 +90,10 @@ func (in *installation) selfTest(ctx context.Context) ([]proof.Hash, error) {
 	outputs, err := selfTest(ctx, FFmpeg, &spared, samples)
 	if in.replaced() {
 		return nil, ErrReplaced
-	} else if in.preload == "" {
+	} else if in.preload == nil {
 		return outputs, err
 	}
-	plain.preload = ""
+	plain.preload = nil
 	want, plainErr := samples[0].transcode(ctx, FFmpeg, &plain)
 	if plainErr != nil || err == nil && outputs[0] == want {
 		return outputs, cmp.Or(err, plainErr)

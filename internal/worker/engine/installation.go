@@ -26,6 +26,8 @@ var mediaLibrary = regexp.MustCompile(`^(libav(codec|filter|format|util)|libswsc
 // usedLibrary also matches the rest of ffmpeg's own, and those of the C and C++ languages. No other is loaded for a job.
 var usedLibrary = regexp.MustCompile(mediaLibrary.String() + `|^(lib(avdevice|swresample|postproc|c|mvec|dl|rt|pthread|atomic|gcc_s|stdc\+\+)[.-]|ld-)`)
 
+var anyLibrary = regexp.MustCompile(`\.so\b`)
+
 // mediaFiles leaves a process's executable and its media libraries.
 func mediaFiles(used []string) []string {
 	return slices.DeleteFunc(slices.Clone(used), func(path string) bool {
@@ -50,7 +52,7 @@ func findInstallation() (*installation, error) {
 	if err != nil {
 		return nil, err
 	}
-	used, err := trace(*engine)
+	used, err := trace(*engine, usedLibrary)
 	if err != nil {
 		return nil, err
 	}
@@ -64,11 +66,11 @@ func findInstallation() (*installation, error) {
 		}
 	}
 	in.inspect = func(ctx context.Context, pid int) error {
-		if slices.Equal(mediaFiles(loadedFiles(pid)), in.loaded) || ctx.Err() != nil {
+		if slices.Equal(mediaFiles(loadedFiles(pid, usedLibrary)), in.loaded) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// One that is dying has lost its files too. Only a new process can tell.
-		if now, _ := trace(*engine); slices.Equal(mediaFiles(now), in.loaded) {
+		if now, _ := trace(*engine, usedLibrary); slices.Equal(mediaFiles(now), in.loaded) {
 			return errors.New("ffmpeg ended as it started")
 		}
 		in.strayed.Store(true)
@@ -77,17 +79,37 @@ func findInstallation() (*installation, error) {
 	return in, nil
 }
 
+// openSandboxed confines all later processes to the files that this build loads, and identifies it there.
+func (in *installation) openSandboxed(ctx context.Context) (Build, error) {
+	plain := in.ffmpeg
+	plain.preload = nil
+	files, err := trace(plain, anyLibrary)
+	if err != nil {
+		return Build{}, err
+	}
+	if in.sandbox, err = newSandbox(append(files, in.path)); err != nil {
+		return Build{}, err
+	}
+	build, err := in.identify(ctx)
+	if err != nil && in.sandbox != nil && in.wrapper() != "" {
+		return Build{}, fmt.Errorf("%w; a wrapper script can only run the system's programs, and open no other file", err)
+	}
+	// The sandbox does not know the files of an upgrade, so the engine must be opened again.
+	in.cannotLoad = func() { in.strayed.Store(true) }
+	return build, err
+}
+
 // loadAll gives up the stubs.
 func (in *installation) loadAll(cause error) {
 	slog.Warn("this ffmpeg must load all of its libraries for each segment, which takes up to a seventh more CPU", "cause", cause)
-	in.preload = ""
+	in.preload = nil
 }
 
-// trace starts ffmpeg as a job would, and ends it once it has loaded its libraries.
-func trace(engine ffmpeg) (loaded []string, err error) {
+// trace starts ffmpeg as a job would, and ends it once it has loaded its libraries. It returns the executable, and those whose names match.
+func trace(engine ffmpeg, library *regexp.Regexp) (loaded []string, err error) {
 	traced := errors.New("traced")
 	engine.inspect = func(_ context.Context, pid int) error {
-		loaded = loadedFiles(pid)
+		loaded = loadedFiles(pid, library)
 		return traced
 	}
 	args := strings.Fields(commonFlags + " " + new(recipe).inputFlags() + " -f null -")

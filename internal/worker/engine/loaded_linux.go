@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,14 +26,14 @@ func allRead(input *os.File) (read bool) {
 	return read
 }
 
-// loadedFiles returns a process's executable and used libraries, sorted. For a wrapper that waits, they are its children's.
-func loadedFiles(pid int) (paths []string) {
+// loadedFiles returns a process's executable and the libraries whose names match, sorted. For a wrapper that waits, they are its children's.
+func loadedFiles(pid int, library *regexp.Regexp) (paths []string) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
 		children, _ := os.ReadFile(list)
 		for child := range strings.FieldsSeq(string(children)) {
 			id, _ := strconv.Atoi(child)
-			paths = append(paths, loadedFiles(id)...)
+			paths = append(paths, loadedFiles(id, library)...)
 		}
 	}
 	if len(paths) == 0 {
@@ -41,7 +42,7 @@ func loadedFiles(pid int) (paths []string) {
 		}
 		mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 		for line := range strings.Lines(string(mappings)) {
-			if _, path, ok := strings.Cut(line, " /"); ok && usedLibrary.MatchString(filepath.Base(path)) {
+			if _, path, ok := strings.Cut(line, " /"); ok && library.MatchString(filepath.Base(path)) {
 				paths = append(paths, "/"+strings.TrimSpace(path))
 			}
 		}

@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -17,6 +19,9 @@ import (
 const (
 	firstOutputFD = 3
 	maxLogBytes   = 1 << 20
+
+	// A shell exits so if it may not run a program, and the loader if it cannot open a library.
+	exitNotAllowed, exitNotLoaded = 126, 127
 
 	watchMemoryEvery = 250 * time.Millisecond
 	// unseenBytes is how far a process may pass its allowance while nobody watches. No source that is accepted can take it so far.
@@ -65,10 +70,10 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 		ours, theirs = append(ours, r), append(theirs, w)
 	}
 	cmd := exec.CommandContext(ctx, f.path, args...)
-	cmd.Env, cmd.SysProcAttr = append(f.environment(), "LD_PRELOAD="+f.preload), childAttributes()
-	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra), theirs[count], theirs[count+1]
+	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra, f.preload), theirs[count], theirs[count+1]
+	cmd.Env, cmd.SysProcAttr = append(f.environment(), preloadSetting(firstOutputFD+count+len(extra), len(f.preload))), childAttributes()
 	p, started := &process{stdin: ours[count+1], finished: make(chan struct{}), exited: make(chan struct{})}, make(chan error)
-	go p.live(cmd, ours[count], kill, started)
+	go p.live(f, cmd, ours[count], kill, started)
 	if err := <-started; err != nil {
 		closeAll(ours)
 		return nil, nil, err
@@ -79,6 +84,15 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 	}
 	go p.watchMemory(allowed, kill)
 	return p, ours[:count], nil
+}
+
+// preloadSetting names the stubs by the process's own descriptors. A sandbox hides its parent's.
+func preloadSetting(firstFD, count int) string {
+	paths := make([]string, count)
+	for i := range paths {
+		paths[i] = "/proc/self/fd/" + strconv.Itoa(firstFD+i)
+	}
+	return "LD_PRELOAD=" + strings.Join(paths, ":")
 }
 
 // watchMemory ends a run that takes too much. A limit of the kernel's would refuse an allocation instead,
@@ -105,10 +119,16 @@ func closeAll(files []*os.File) {
 	}
 }
 
-func (p *process) live(cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc, started chan<- error) {
+func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc, started chan<- error) {
 	// The child is killed when the thread that started it ends, so that thread must outlive it.
+	// It stays locked, so that it ends with this function: no other goroutine may run in its sandbox.
 	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	if f.sandbox != nil {
+		if err := f.sandbox.enter(); err != nil {
+			started <- fmt.Errorf("enter ffmpeg's sandbox: %w", err)
+			return
+		}
+	}
 	cmd.Cancel = func() error { return killGroup(cmd.Process) }
 	if err := cmd.Start(); err != nil {
 		started <- err
@@ -123,6 +143,9 @@ func (p *process) live(cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc
 	p.log = reportLines.ReplaceAll(p.log, nil)
 	if p.exit = cmd.Wait(); cmd.ProcessState != nil {
 		p.note(cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime())
+	}
+	if code := cmd.ProcessState.ExitCode(); (code == exitNotAllowed || code == exitNotLoaded) && f.cannotLoad != nil {
+		f.cannotLoad()
 	}
 	if close(p.exited); !p.sound {
 		close(p.finished)

@@ -4,6 +4,7 @@ package engine
 
 import (
 	"os"
+	"regexp"
 	"syscall"
 	"time"
 )
@@ -34,9 +35,16 @@ func cpuTime(int) time.Duration { return 0 }
 // allRead counts input as read once the pipe has it.
 func allRead(*os.File) bool { return true }
 
-func preloadFor([]string) (string, error) { return "", nil }
+func preloadFor([]string) ([]*os.File, error) { return nil, nil }
+
+// Only Linux has a sandbox.
+type sandbox struct{}
+
+func newSandbox([]string) (*sandbox, error) { return nil, nil }
+
+func (*sandbox) enter() error { return nil }
 
 func endInput(input *os.File) { input.Close() }
 
 // loadedFiles returns none, since only Linux lists the files of another process.
-func loadedFiles(int) []string { return nil }
+func loadedFiles(int, *regexp.Regexp) []string { return nil }

@@ -2,10 +2,8 @@ package engine
 
 import (
 	"debug/elf"
-	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -61,30 +59,41 @@ func stubsFor(used []string) (stubs []stub) {
 	return append(stubs, stub{name: "unused.so", symbols: slices.DeleteFunc(slices.Compact(wanted), func(name string) bool { return defined[name] })})
 }
 
-// stubPaths has the file of each stub that has been made, by its bytes. They are small and few, and last as long as this process.
+// stubFiles has the file of each stub that has been made, by its bytes. They are small and few, and last as long as this process.
 var (
-	stubPaths     = map[string]string{}
-	stubPathsLock sync.Mutex
+	stubFiles     = map[string]*os.File{}
+	stubFilesLock sync.Mutex
 )
 
-// preloadFor returns the value of LD_PRELOAD that spares a program all libraries but the used ones.
-func preloadFor(used []string) (string, error) {
-	stubPathsLock.Lock()
-	defer stubPathsLock.Unlock()
-	var paths []string
+// preloadFor returns the files for LD_PRELOAD that spare a program all libraries but the used ones.
+func preloadFor(used []string) (files []*os.File, err error) {
+	stubFilesLock.Lock()
+	defer stubFilesLock.Unlock()
 	for _, s := range stubsFor(used) {
 		data := s.bytes()
-		if stubPaths[string(data)] == "" {
-			fd, err := unix.MemfdCreate("stub", unix.MFD_CLOEXEC)
-			if err == nil {
-				_, err = unix.Write(fd, data)
+		if stubFiles[string(data)] == nil {
+			if stubFiles[string(data)], err = sealedFile(data); err != nil {
+				return nil, err
 			}
-			if err != nil {
-				return "", err
-			}
-			stubPaths[string(data)] = fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd)
 		}
-		paths = append(paths, stubPaths[string(data)])
+		files = append(files, stubFiles[string(data)])
 	}
-	return strings.Join(paths, ":"), nil
+	return files, nil
+}
+
+// sealedFile returns a file in memory that nobody can change, so that one ffmpeg cannot plant code in the next.
+func sealedFile(data []byte) (*os.File, error) {
+	fd, err := unix.MemfdCreate("stub", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "stub")
+	if _, err = file.Write(data); err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_GROW|unix.F_SEAL_SHRINK)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
 }

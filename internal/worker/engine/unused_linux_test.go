@@ -17,7 +17,7 @@ import (
 func withStubs(t *testing.T) *installation {
 	in, err := findInstallation()
 	require.NoError(t, err)
-	if in.preload == "" {
+	if in.preload == nil {
 		t.Skip("this ffmpeg has no library to spare")
 	}
 	return in
@@ -26,7 +26,7 @@ func withStubs(t *testing.T) *installation {
 func TestAJobLoadsNoUnusedLibraryAndMakesTheSameBytes(t *testing.T) {
 	t.Parallel()
 	spared, plain := withStubs(t).ffmpeg, installed(t)
-	plain.preload = ""
+	plain.preload = nil
 	spared.inspect = func(_ context.Context, pid int) error {
 		mappings, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 		for line := range strings.Lines(string(mappings)) {
