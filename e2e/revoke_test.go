@@ -44,7 +44,7 @@ func TestRevokedGatewayIsRefusedEverywhere(t *testing.T) {
 	stolen, other := n.Gateways[0], n.Gateways[1]
 	ports := map[*cluster.Node]string{other: "tombola-store/2"}
 	for _, node := range n.Ledgers {
-		ports[node] = "tombola-playlist/5"
+		ports[node] = "tombola-playlist/6"
 	}
 	var open []<-chan struct{}
 	for node, protocol := range ports {

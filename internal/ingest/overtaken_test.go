@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -211,9 +212,7 @@ func TestASecondSenderStaysOutThroughAnOutageOfTheLedger(t *testing.T) {
 type dying struct{ member }
 
 func (d dying) Submit(_ context.Context, s ingest.Segment) (ingest.Result, error) {
-	_, _ = d.apply(playlist.Command{
-		Op: playlist.OpOpen, Broadcast: s.Header.Broadcast, Position: s.Header.Position, Source: proof.Hash{2}, DurationMs: 2000, Upload: playlist.Upload(s.Upload),
-	}, time.Now())
+	_, _ = d.apply(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: segmentOf(s, proof.Hash{2})}}}, time.Now())
 	return ingest.Result{}, io.ErrClosedPipe
 }
 

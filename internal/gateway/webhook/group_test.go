@@ -1,6 +1,7 @@
 package webhook_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -31,29 +33,30 @@ func newGroup(t *testing.T) *group {
 	return &group{t: t, machine: playlist.NewMachine(), born: time.Now()}
 }
 
-func (g *group) apply(cmd playlist.Command) playlist.Result {
+func (g *group) apply(cmd *pb.Command) playlist.Result {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.machine.Apply(&playlist.Batch{
-		Elapsed: playlist.Time(0).Add(time.Since(g.born)), Date: uint64(time.Now().UnixMilli()), Commands: []playlist.Command{cmd},
+	return g.machine.Apply(&pb.Batch{
+		Elapsed: uint64(time.Since(g.born).Milliseconds()), UnixMs: uint64(time.Now().UnixMilli()), Commands: []*pb.Command{cmd},
 	}).Results[0]
 }
 
 // broadcast has a segment for each letter, which is a gap if that is g.
 func (g *group) broadcast(channel, segments string) {
 	g.nonces++
-	b := g.apply(playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: [16]byte{g.nonces}, Ladder: proof.DefaultLadder(), Announce: playlist.AnnounceAll}).Broadcast
+	start := &pb.Start{Nonce: bytes.Repeat([]byte{g.nonces}, 16), Ladder: playlist.LadderProto(proof.DefaultLadder()), Announce: uint32(playlist.AnnounceAll)}
+	b := g.apply(&pb.Command{Channel: channel, Op: &pb.Command_Start{Start: start}}).Broadcast
 	for _, letter := range segments {
-		decide := playlist.Command{
-			Op: playlist.OpDecide, Channel: channel, Broadcast: b.Number, Position: b.Next, Source: proof.Hash{1}, DurationMs: 2000,
-			Ingested: playlist.Reading{Clock: 1}, Until: playlist.Time(0).Add(time.Since(g.born) + time.Minute),
+		decide := &pb.Decide{
+			Segment: &pb.Segment{Broadcast: b.Number, Position: uint64(b.Next), Digest: (&proof.Hash{1})[:], DurationMs: 2000},
+			Until:   uint64((time.Since(g.born) + time.Minute).Milliseconds()),
 		}
 		if b.Next++; letter != 'g' {
-			decide.Listing.Renditions = []playlist.Rendition{{Name: "240p"}}
+			decide.Listing = &pb.Listing{Renditions: []*pb.Rendition{{Name: "240p"}}}
 		}
-		require.Zero(g.t, g.apply(decide).Refusal)
+		require.Zero(g.t, g.apply(&pb.Command{Channel: channel, Clock: 1, Op: &pb.Command_Decide{Decide: decide}}).Refusal)
 	}
-	require.Zero(g.t, g.apply(playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: b.Number, Position: b.Next}).Refusal)
+	require.Zero(g.t, g.apply(&pb.Command{Channel: channel, Op: &pb.Command_End{End: &pb.End{Broadcast: b.Number, Next: uint64(b.Next)}}}).Refusal)
 }
 
 // A link is one gateway's to the group.
@@ -66,16 +69,16 @@ func (l link) Collect(_ context.Context, round playlist.Round) (playlist.Result,
 	if l.down.Load() {
 		return playlist.Result{}, errors.New("the group is down")
 	}
-	return l.apply(playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: l.clock}}), nil
+	return l.apply(&pb.Command{Clock: l.clock, Op: &pb.Command_Collect{Collect: round.Proto()}}), nil
 }
 
 func (l link) Report(_ context.Context, subject string, report playlist.Report) error {
-	l.apply(playlist.Command{Op: playlist.OpReport, Channel: subject, Report: &report})
+	l.apply(&pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
 	return nil
 }
 
 func (l link) Announce(context.Context) error {
-	l.apply(playlist.Command{Op: playlist.OpAnnounce})
+	l.apply(&pb.Command{Op: &pb.Command_Announce{Announce: &pb.Announce{}}})
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/crash"
@@ -143,7 +144,7 @@ func (c *Client) Clock(channel string) playlist.Time {
 	return playlist.Time(c.group(channel).clock.Load())
 }
 
-// A Start asks for a broadcast. Its fields are those of a playlist.Command.
+// A Start asks for a broadcast. Its fields are those of a pb.Start.
 type Start struct {
 	Nonce   [16]byte
 	Session uint64
@@ -158,13 +159,11 @@ type Start struct {
 // Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playlist.ErrFenced if a later
 // sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Attribute for an upload.
 func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
-	cmd := playlist.Command{
-		Op: playlist.OpStart, Channel: channel, Nonce: s.Nonce, Session: s.Session, Ladder: s.Ladder, Announce: c.Announce, LeastNumber: c.LeastBroadcast,
-		Sender: s.Sender, Ingested: c.reading(cmp.Or(s.Connected, time.Now())),
-	}
-	if f := s.File; f != nil {
-		cmd.Upload, cmd.UploadHash, cmd.Marks = f.Upload, f.Hash, f.Marks
-	}
+	cmd := c.command(channel, cmp.Or(s.Connected, time.Now()))
+	cmd.Op = &pb.Command_Start{Start: &pb.Start{
+		Nonce: s.Nonce[:], Session: s.Session, Ladder: playlist.LadderProto(s.Ladder), Announce: uint32(c.Announce), LeastNumber: c.LeastBroadcast,
+		Sender: s.Sender.Proto(), File: s.File.Proto(),
+	}}
 	result, err := c.call(ctx, cmd)
 	if result.Listed != nil {
 		err = result.Listed
@@ -174,7 +173,8 @@ func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.B
 
 // Uploaded records that a broadcast has cut all of an upload, into so many segments.
 func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64, u playlist.Upload, hash uint64, segments int) error {
-	_, err := c.call(ctx, playlist.Command{Op: playlist.OpUploaded, Channel: channel, Broadcast: broadcast, Upload: u, UploadHash: hash, Segments: uint32(segments)})
+	uploaded := &pb.Uploaded{Broadcast: broadcast, Upload: u.Proto(), Hash: hash, Segments: uint32(segments)}
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Uploaded{Uploaded: uploaded}})
 	return err
 }
 
@@ -182,7 +182,9 @@ func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64,
 // *playlist.ListedUpload, playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate if it will never be listed whole.
 // For another sender's it is playlist.ErrFenced, playlist.ErrConflict or playlist.ErrAlike, and playlist.ErrUnsure until that shows.
 func (c *Client) Attribute(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
-	result, err := c.call(ctx, playlist.Command{Op: playlist.OpAttribute, Channel: channel, Upload: f.Upload, UploadHash: f.Hash, Marks: f.Marks, Ingested: c.reading(came)})
+	cmd := c.command(channel, came)
+	cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: f.Proto()}}
+	result, err := c.call(ctx, cmd)
 	if result.Listed != nil {
 		err = result.Listed
 	}
@@ -191,25 +193,25 @@ func (c *Client) Attribute(ctx context.Context, channel string, f *playlist.File
 
 // AttributeEnd is Attribute for a closing playlist, whose last file has this number and mark of its name.
 func (c *Client) AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error {
-	_, err := c.call(ctx, playlist.Command{
-		Op: playlist.OpAttribute, Channel: channel, Closing: true, Upload: playlist.Upload{Number: last, Sum: 1}, Marks: playlist.Marks{Name: name}, Ingested: c.reading(came),
-	})
+	cmd := c.command(channel, came)
+	cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{Closing: true, File: &pb.File{Upload: &pb.Upload{Number: last, Sum: 1}, Name: name}}}
+	_, err := c.call(ctx, cmd)
 	return err
 }
 
 // Finish ends the broadcast of the uploader whose last file has this number, or of any uploader if it is negative.
 func (c *Client) Finish(ctx context.Context, channel string, last int64) error {
-	cmd := playlist.Command{Op: playlist.OpFinish, Channel: channel}
+	finish := new(pb.Finish)
 	if last >= 0 {
-		cmd.Upload = playlist.Upload{Number: uint64(last), Sum: 1}
+		finish.Last = &pb.Upload{Number: uint64(last), Sum: 1}
 	}
-	_, err := c.call(ctx, cmd)
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Finish{Finish: finish}})
 	return err
 }
 
 // Skip makes gaps of a broadcast's undecided positions before next. It follows the Lease or Open of a later one.
 func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
-	_, err := c.call(ctx, playlist.Command{Op: playlist.OpSkip, Channel: channel, Broadcast: broadcast, Position: next})
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Skip{Skip: &pb.Skip{Broadcast: broadcast, Next: uint64(next)}}})
 	return err
 }
 
@@ -221,13 +223,13 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 			return err
 		}
 	}
-	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Position: next})
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Next: uint64(next)}}})
 	return err
 }
 
 // Stop ends a broadcast that its sender has not ended. Segments that are still arriving become gaps.
 func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) error {
-	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Stopped: true})
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Stopped: true}}})
 	return err
 }
 
@@ -246,23 +248,29 @@ func (c *Client) reading(t time.Time) playlist.Reading {
 	return playlist.Reading{Clock: c.clock, Ms: t.Sub(c.born).Milliseconds()}
 }
 
-func (c *Client) call(ctx context.Context, cmd playlist.Command) (playlist.Result, error) {
+// command begins one whose operation is about a moment.
+func (c *Client) command(channel string, moment time.Time) *pb.Command {
+	return &pb.Command{Channel: channel, Clock: c.clock, ClockMs: c.reading(moment).Ms}
+}
+
+func (c *Client) call(ctx context.Context, cmd *pb.Command) (playlist.Result, error) {
 	result, _, err := c.timedCall(ctx, cmd)
 	return result, err
 }
 
 // timedCall also returns when the try that was answered had been sent. It has the group catch up with a sender that an outage has left far ahead.
-func (c *Client) timedCall(ctx context.Context, cmd playlist.Command) (playlist.Result, time.Time, error) {
-	if !cmd.Valid() {
+func (c *Client) timedCall(ctx context.Context, cmd *pb.Command) (playlist.Result, time.Time, error) {
+	if !playlist.Valid(cmd) {
 		return playlist.Result{}, time.Time{}, playlist.ErrInvalid
 	}
 	g := c.group(cmd.Channel)
-	result, sent, err := g.timedCall(ctx, &cmd)
-	if !errors.Is(err, playlist.ErrTooFarAhead) || !c.mayLeap(cmd.Broadcast) {
+	result, sent, err := g.timedCall(ctx, cmd)
+	seg := playlist.SegmentOf(cmd)
+	if seg == nil || !errors.Is(err, playlist.ErrTooFarAhead) || !c.mayLeap(seg.Broadcast) {
 		return result, sent, err
 	}
-	if err := c.leap(ctx, cmd.Channel, cmd.Broadcast, cmd.Position); err != nil {
+	if err := c.leap(ctx, cmd.Channel, seg.Broadcast, proof.Position(seg.Position)); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
-	return g.timedCall(ctx, &cmd)
+	return g.timedCall(ctx, cmd)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -83,20 +84,21 @@ func (c *clocks) count() uint64 {
 }
 
 // stamp fills in a batch's ages, which listings are stale, and its readings if it begins an epoch.
-func (c *clocks) stamp(now time.Duration, b *playlist.Batch) {
+func (c *clocks) stamp(now time.Duration, b *pb.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if b.Begins {
 		for id, e := range c.known {
-			b.Readings = append(b.Readings, playlist.Reading{Clock: id, Ms: e.bound(now)})
+			b.Readings = append(b.Readings, &pb.Reading{Clock: id, Ms: e.bound(now)})
 		}
 	}
-	for i := range b.Commands {
-		cmd := &b.Commands[i]
-		cmd.AgeMs, cmd.Stale = math.MaxUint32, false
-		if e, ok := c.known[cmd.Ingested.Clock]; ok {
-			cmd.AgeMs = uint32(min(max(e.bound(now)-cmd.Ingested.Ms, 0), math.MaxUint32))
-			cmd.Stale = cmd.Expires != 0 && e.least(now) > cmd.Expires
+	for _, cmd := range b.Commands {
+		e, known := c.known[cmd.Clock]
+		if cmd.AgeMs = math.MaxUint32; known {
+			cmd.AgeMs = uint32(min(max(e.bound(now)-cmd.ClockMs, 0), math.MaxUint32))
+		}
+		if decide := cmd.GetDecide(); decide != nil {
+			decide.Stale = known && decide.Expires != 0 && e.least(now) > decide.Expires
 		}
 	}
 }

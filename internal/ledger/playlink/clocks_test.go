@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 func (c *clocks) age(now time.Duration, ingested playlist.Reading) time.Duration {
-	b := playlist.Batch{Commands: []playlist.Command{{Ingested: ingested}}}
+	b := pb.Batch{Commands: []*pb.Command{{Clock: ingested.Clock, ClockMs: ingested.Ms}}}
 	c.stamp(now, &b)
 	return time.Duration(b.Commands[0].AgeMs) * time.Millisecond
 }
@@ -44,9 +45,9 @@ func TestAnEchoThatWasHeldUpHidesNoStaleListing(t *testing.T) {
 	c := clocks{known: map[uint64]timedEcho{}}
 	c.observe(time.Millisecond, echo{Received: playlist.Reading{Clock: 1}})
 	c.observe(1100*time.Millisecond, echo{Sent: 100 * time.Millisecond, Received: playlist.Reading{Clock: 1, Ms: 100}})
-	b := playlist.Batch{Commands: []playlist.Command{{Ingested: playlist.Reading{Clock: 1}, Expires: 200}, {Ingested: playlist.Reading{Clock: 1}, Expires: 1100}}}
-	c.stamp(1100*time.Millisecond, &b)
-	require.Equal(t, []bool{true, false}, []bool{b.Commands[0].Stale, b.Commands[1].Stale})
+	early, late := &pb.Decide{Expires: 200}, &pb.Decide{Expires: 1100}
+	c.stamp(1100*time.Millisecond, &pb.Batch{Commands: []*pb.Command{{Clock: 1, Op: &pb.Command_Decide{Decide: early}}, {Clock: 1, Op: &pb.Command_Decide{Decide: late}}}})
+	require.Equal(t, []bool{true, false}, []bool{early.Stale, late.Stale})
 }
 
 func TestAnUnknownClockProvesNothing(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A caller is where an answer goes. The zero value is the node itself, which wants none.
@@ -66,14 +65,13 @@ func (g *hosted) publish() {
 
 // Apply implements raft.Machine.
 func (g *hosted) Apply(entry []byte) any {
-	var batch playlist.Batch
-	if err := canon.Unmarshal(entry, &batch); err != nil {
-		// To skip it would leave this node with another history than the rest.
-		panic(fmt.Sprintf("playlist group %d has a log entry that this build cannot read; upgrade this node", g.id))
-	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	outcome := g.machine.Apply(&batch)
+	outcome, err := g.machine.ApplyEntry(entry)
+	if err != nil {
+		// To skip it would leave this node with another history than the rest.
+		panic(fmt.Sprintf("playlist group %d: %v; upgrade this node", g.id, err))
+	}
 	for _, channel := range outcome.Changed {
 		g.push(channel)
 	}

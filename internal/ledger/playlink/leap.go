@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -18,7 +19,7 @@ const noteEvery, noteFor = 200 * time.Millisecond, 24 * time.Hour
 func (c *Client) mayLeap(broadcast uint64) bool { return broadcast >= c.LeastBroadcast }
 
 func (c *Client) leap(ctx context.Context, channel string, broadcast uint64, to proof.Position) error {
-	_, err := c.group(channel).call(ctx, &playlist.Command{Op: playlist.OpLeap, Channel: channel, Broadcast: broadcast, Position: to})
+	_, err := c.group(channel).call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Leap{Leap: &pb.Leap{Broadcast: broadcast, Position: uint64(to)}}})
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -22,7 +23,7 @@ const (
 type leases struct {
 	holders holders
 	// submit proposes a command again.
-	submit func(caller, *playlist.Command)
+	submit func(caller, *pb.Command)
 
 	mu      sync.Mutex
 	waiting map[place][]*waiter
@@ -38,17 +39,17 @@ type holders interface {
 type waiter struct {
 	caller
 	// cmd displaces the holder that it waits for.
-	cmd               playlist.Command
+	cmd               *pb.Command
 	since, asked, due time.Time
 }
 
 // note takes a command's result. It reports whether c gets no answer to this try, and who should ask again.
-func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playlist.Result) (wait bool, freed []caller) {
+func (ls *leases) note(now time.Time, c caller, cmd *pb.Command, r *playlist.Result) (wait bool, freed []caller) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	at := place{cmd.Channel, cmd.Position}
-	if cmd.Op == playlist.OpStart {
-		at.position = r.At
+	at := place{cmd.Channel, r.At}
+	if r.Entry != nil {
+		at.position = r.Entry.Position
 	}
 	switch {
 	case r.Entry != nil:
@@ -60,7 +61,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 	case len(ls.waiting[at]) >= maxWaiting:
 		return true, []caller{c}
 	default:
-		w := &waiter{caller: c, cmd: *cmd, since: now}
+		w := &waiter{caller: c, cmd: cmd, since: now}
 		if r.DueIn > 0 {
 			w.due = now.Add(r.DueIn)
 		}
@@ -75,7 +76,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 // tend reports whether a waiter has gone on.
 func (ls *leases) tend(now time.Time, at place, w *waiter) bool {
 	if ls.holders.gone(w.cmd.Displaces, w.due) {
-		ls.submit(w.caller, &w.cmd)
+		ls.submit(w.caller, w.cmd)
 		return true
 	}
 	if now.Sub(w.asked) >= askHolderEvery {
@@ -91,7 +92,7 @@ func (ls *leases) release(holder uint64, at place) {
 	defer ls.mu.Unlock()
 	ls.remove(at, func(w *waiter) bool {
 		if w.cmd.Displaces == holder {
-			ls.submit(w.caller, &w.cmd)
+			ls.submit(w.caller, w.cmd)
 		}
 		return w.cmd.Displaces == holder
 	})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
@@ -25,13 +26,13 @@ func (h *fakeHolders) ask(uint64, place)           { h.asked++ }
 
 func TestAWaitForAPositionEnds(t *testing.T) {
 	began, at, second := time.Now(), place{"c", 7}, caller{ref: ref{ID: 2}}
-	cmd := &playlist.Command{Op: playlist.OpOpen, Channel: "c", Position: 7}
+	cmd := &pb.Command{Channel: "c"}
 	for name, test := range map[string]struct {
 		end       func(*leases, *fakeHolders) []caller
 		takesOver bool
 	}{
 		"with the decision": {func(ls *leases, _ *fakeHolders) []caller {
-			_, freed := ls.note(began, caller{}, cmd, &playlist.Result{Entry: new(playlist.Entry)})
+			_, freed := ls.note(began, caller{}, cmd, &playlist.Result{Entry: &playlist.Entry{Position: 7}})
 			return freed
 		}, false},
 		"before it looks like an outage": {func(ls *leases, _ *fakeHolders) []caller { return ls.poll(began.Add(askAgainAfter)) }, false},
@@ -47,8 +48,8 @@ func TestAWaitForAPositionEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var displaced []uint64
 			h := new(fakeHolders)
-			ls := &leases{holders: h, waiting: map[place][]*waiter{}, submit: func(_ caller, cmd *playlist.Command) { displaced = append(displaced, cmd.Displaces) }}
-			wait, _ := ls.note(began, second, cmd, &playlist.Result{Behind: 1})
+			ls := &leases{holders: h, waiting: map[place][]*waiter{}, submit: func(_ caller, cmd *pb.Command) { displaced = append(displaced, cmd.Displaces) }}
+			wait, _ := ls.note(began, second, cmd, &playlist.Result{Behind: 1, At: 7})
 			require.True(t, wait)
 			require.Empty(t, ls.poll(began.Add(askHolderEvery)))
 			ls.release(3, at)

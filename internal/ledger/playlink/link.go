@@ -13,7 +13,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -139,41 +138,37 @@ func (r *receiver) handle(frame transport.Frame) error {
 		}
 		return err
 	}
-	var answer reply
-	var head canon.Value = &answer.ref
-	if frame.Kind == kindResult {
-		head = &answer
-	}
-	if err := frame.Decode(head); err != nil {
+	var answer ref
+	if err := frame.Decode(&answer); err != nil {
 		return err
 	}
 	if int(answer.Group) >= len(r.client.groups) {
 		return errors.New("an answer names a playlist group that does not exist")
 	}
 	g := r.client.groups[answer.Group]
-	switch frame.Kind {
-	case kindResult, kindCurrent:
-		g.answered(r.conn, answer.ID, answer.Result)
-	case kindRetry:
-		g.bounced(r.conn, answer.ID)
-	case kindChange:
-		var change playlist.Change
-		if err := r.decodePayload(frame, &change); err != nil {
-			return fmt.Errorf("a playlist's change: %w", err)
-		}
-		return g.changed(answer.ID, &change)
-	default:
-		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
-	}
-	return nil
-}
-
-func (r *receiver) decodePayload(frame transport.Frame, v canon.Value) error {
 	r.payload = slices.Grow(r.payload[:0], frame.PayloadBytes)[:frame.PayloadBytes]
 	if err := r.conn.ReadPayload(r.payload); err != nil {
 		return err
 	}
-	return canon.Unmarshal(r.payload, v)
+	switch frame.Kind {
+	case kindResult, kindCurrent:
+		result, err := playlist.DecodeResult(r.payload)
+		if err != nil {
+			return fmt.Errorf("a playlist command's result: %w", err)
+		}
+		g.answered(r.conn, answer.ID, result)
+	case kindRetry:
+		g.bounced(r.conn, answer.ID)
+	case kindChange:
+		change, err := playlist.DecodeChange(r.payload)
+		if err != nil {
+			return fmt.Errorf("a playlist's change: %w", err)
+		}
+		return g.changed(answer.ID, change)
+	default:
+		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
+	}
+	return nil
 }
 
 func (r *receiver) heartbeat(frame transport.Frame) error {

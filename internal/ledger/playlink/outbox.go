@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -25,12 +26,12 @@ func (c *Client) Outbox(group int) Outbox { return Outbox{c, c.groups[group]} }
 
 // Collect says what became of the last notices, and returns the next, which may be sent at once.
 func (o Outbox) Collect(ctx context.Context, round playlist.Round) (playlist.Result, error) {
-	return o.group.call(ctx, &playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: o.client.clock}})
+	return o.group.call(ctx, &pb.Command{Clock: o.client.clock, Op: &pb.Command_Collect{Collect: round.Proto()}})
 }
 
 // Announce asks for the notices of the group's broadcasts that began at a gateway without a webhook.
 func (o Outbox) Announce(ctx context.Context) error {
-	_, err := o.group.call(ctx, &playlist.Command{Op: playlist.OpAnnounce})
+	_, err := o.group.call(ctx, &pb.Command{Op: &pb.Command_Announce{Announce: &pb.Announce{}}})
 	return err
 }
 
@@ -39,7 +40,7 @@ func (o Outbox) Clock(subject string) playlist.Time { return o.client.Clock(subj
 
 // Report has a group make a notice about an account or a worker, unless it has made that one.
 func (c *Client) Report(ctx context.Context, subject string, report playlist.Report) error {
-	_, err := c.call(ctx, playlist.Command{Op: playlist.OpReport, Channel: subject, Report: &report})
+	_, err := c.call(ctx, &pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
 	return err
 }
 

@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -30,7 +30,7 @@ type proposer struct {
 	leases *leases
 
 	mu          sync.Mutex
-	commands    []playlist.Command
+	commands    []*pb.Command
 	callers     []caller
 	readIndexes []caller
 	// due says that the next round will call flush. flushed is when that last had an entry to propose.
@@ -65,14 +65,14 @@ func newProposer(s *Server, id raft.GroupID) *proposer {
 	return p
 }
 
-func (p *proposer) submit(c caller, cmd *playlist.Command) {
+func (p *proposer) submit(c caller, cmd *pb.Command) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.commands) >= maxQueued {
 		c.tell(kindRetry)
 		return
 	}
-	p.commands, p.callers = append(p.commands, *cmd), append(p.callers, c)
+	p.commands, p.callers = append(p.commands, cmd), append(p.callers, c)
 	p.schedule()
 }
 
@@ -127,7 +127,7 @@ func (p *proposer) flush(r *round) {
 	}
 	commands, callers, readIndexes := p.commands, p.callers, p.readIndexes
 	entry := len(commands) > 0 || p.tickDue() || len(readIndexes) > 0 && (term != p.epoch.term || p.behind(p.server.now()))
-	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
+	p.commands, p.callers = make([]*pb.Command, 0, len(commands)), make([]caller, 0, len(callers))
 	if p.due, p.readIndexes = false, nil; entry {
 		p.flushed = p.server.now()
 	}
@@ -176,7 +176,7 @@ func tellAll(callers []caller, kind transport.Kind) {
 	}
 }
 
-func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, callers, readIndexes []caller) {
+func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, callers, readIndexes []caller) {
 	learned, now := p.server.clocks.count(), p.server.now()
 	e := &p.epoch
 	begins := e.term != term || e.clocks != learned || now-e.last > stallLimit || p.broken.Load() == e.id
@@ -184,15 +184,15 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 		*e = epoch{id: rand.Uint64() | 1, term: term, clocks: learned, began: now}
 	}
 	e.last = now
-	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
+	batch := &pb.Batch{Version: playlist.Version, Epoch: e.id, Begins: begins, Elapsed: uint64((now - e.began).Milliseconds()), Commands: commands}
 	date := p.server.calendar.agreed()
-	batch.Hour, batch.Date = uint32(date/time.Hour.Milliseconds()), uint64(date)
-	p.server.clocks.stamp(now, &batch)
+	batch.Hour, batch.UnixMs = uint32(date/time.Hour.Milliseconds()), uint64(date)
+	p.server.clocks.stamp(now, batch)
 
 	id := e.id
 	p.inFlight.Add(1)
 	r.add()
-	p.server.node.Propose(p.id, canon.Append(make([]byte, 0, 32+300*len(commands)), &batch), func(result any, err error) {
+	p.server.node.Propose(p.id, playlist.Encode(batch), func(result any, err error) {
 		defer r.done()
 		p.inFlight.Add(-1)
 		outcome, _ := result.(*playlist.Outcome)
@@ -208,19 +208,19 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 	})
 }
 
-func (p *proposer) answer(commands []playlist.Command, callers []caller, results []playlist.Result) {
+func (p *proposer) answer(commands []*pb.Command, callers []caller, results []playlist.Result) {
 	now := time.Now()
 	for i, c := range callers {
 		if c.conn == nil {
 			continue
 		}
-		wait, freed := p.leases.note(now, c, &commands[i], &results[i])
+		wait, freed := p.leases.note(now, c, commands[i], &results[i])
 		tellAll(freed, kindRetry)
 		if wait {
 			opensHeld.Inc()
 			c.writeBatcher.hold(c.conn, kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
 		} else {
-			c.writeBatcher.hold(c.conn, kindResult, &reply{c.ref, results[i]})
+			c.tell(kindResult, results[i].Encode())
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-playlist/5"
+	protocolName = "tombola-playlist/6"
 	// heartbeatInterval is how often a node reports on each link, if nothing changes sooner.
 	heartbeatInterval = 100 * time.Millisecond
 	// maxWatches bounds the channels that one gateway follows in one group.
@@ -25,14 +25,14 @@ const (
 )
 
 var (
-	serverLimits = transport.Limits{Head: 16 << 10, Backlog: 256 << 20}
+	serverLimits = transport.Limits{Head: 1 << 10, Payload: 16 << 10, Backlog: 256 << 20}
 	clientLimits = transport.Limits{Head: 1 << 20, Payload: 8 << 20, Backlog: 64 << 20}
 )
 
 // From a gateway.
 const (
 	kindEcho      transport.Kind = iota + 1 // echo
-	kindCommand                             // request
+	kindCommand                             // ref, and a pb.Command as the payload
 	kindReadIndex                           // ref
 	kindWatch                               // watchRequest
 	kindUnwatch                             // watchRequest
@@ -44,7 +44,7 @@ const (
 // From a ledger node.
 const (
 	kindHeartbeat transport.Kind = iota + 64 // heartbeat
-	kindResult                               // reply
+	kindResult                               // ref, and a playlist.Result as the payload
 	kindCurrent                              // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
 	kindRetry                                // ref of a command or a read index request that may not have taken effect
 	kindChange                               // ref of a watch, and a playlist.Change as the payload
@@ -66,26 +66,6 @@ type ref struct {
 func (r *ref) Fields(c *canon.Codec) {
 	canon.U16(c, &r.Group)
 	canon.U64(c, &r.ID)
-}
-
-type request struct {
-	ref
-	Command playlist.Command
-}
-
-func (r *request) Fields(c *canon.Codec) {
-	r.ref.Fields(c)
-	r.Command.Fields(c)
-}
-
-type reply struct {
-	ref
-	Result playlist.Result
-}
-
-func (r *reply) Fields(c *canon.Codec) {
-	r.ref.Fields(c)
-	r.Result.Fields(c)
 }
 
 type watchRequest struct {

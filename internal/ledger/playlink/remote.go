@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -47,7 +50,8 @@ type remote struct {
 
 // A call is a command that waits for its result.
 type call struct {
-	request
+	ref
+	command []byte
 	bounced bool
 	// sent is when its last try was.
 	sent   time.Time
@@ -68,20 +72,24 @@ func (g *remote) nextRef() ref {
 }
 
 // send does nothing without a leader: all that matters is sent again to the next one.
-func (g *remote) send(kind transport.Kind, head canon.Value) {
+func (g *remote) send(kind transport.Kind, head canon.Value, payload ...[]byte) {
 	if g.leader != nil {
-		g.writeBatcher.send(g.leader, kind, head)
+		g.writeBatcher.send(g.leader, kind, head, payload...)
 	}
 }
 
-func (g *remote) call(ctx context.Context, cmd *playlist.Command) (playlist.Result, error) {
+func (g *remote) call(ctx context.Context, cmd *pb.Command) (playlist.Result, error) {
 	result, _, err := g.timedCall(ctx, cmd)
 	return result, err
 }
 
 // timedCall also returns when the try that was answered had been sent.
-func (g *remote) timedCall(ctx context.Context, cmd *playlist.Command) (playlist.Result, time.Time, error) {
-	c := &call{request: request{Command: *cmd}, done: make(chan error, 1)}
+func (g *remote) timedCall(ctx context.Context, cmd *pb.Command) (playlist.Result, time.Time, error) {
+	command, err := proto.Marshal(cmd)
+	if err != nil {
+		return playlist.Result{}, time.Time{}, err
+	}
+	c := &call{command: command, done: make(chan error, 1)}
 	if err := g.begin(c); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
@@ -114,7 +122,7 @@ func (g *remote) issue(c *call) {
 	delete(g.calls, c.ID)
 	c.ref, c.bounced, c.sent = g.nextRef(), false, time.Now()
 	g.calls[c.ID] = c
-	g.send(kindCommand, &c.request)
+	g.send(kindCommand, &c.ref, c.command)
 }
 
 // reissue sends calls again in their first order: all of them, or those that bounced.

@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -43,8 +46,8 @@ type Claim struct {
 	lost   chan struct{}
 
 	mu sync.Mutex
-	// whole is the Open of a segment that has ended.
-	whole *playlist.Command
+	// whole is the segment once it has ended.
+	whole *pb.Segment
 	ended time.Time
 	slow  *time.Timer
 	// The leader granted a request that was sent at asked. That counts for nothing if it was before doubted, when the position was let go or lost.
@@ -124,10 +127,11 @@ type Opened struct {
 // Every Open but the first is Reopened, even after a try of this call whose answer was lost.
 func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.mu.Lock()
-	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
-	cmd.Upload = cl.Upload
+	var cmd *pb.Command
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = cl.open()
+	} else {
+		cmd = cl.lease()
 	}
 	cl.mu.Unlock()
 	result, asked, err := cl.client.timedCall(ctx, cmd)
@@ -144,16 +148,22 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	return Opened{result.Entry, result.Reopened}, err
 }
 
+func (cl *Claim) lease() *pb.Command {
+	cmd, seg := cl.client.aboutNominal(cl.header, cl.Upload, cl.nominalEnd)
+	cmd.Op = &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}
+	return cmd
+}
+
 // End takes the segment's signed trailer, and its publisher's word on it. A position that is leased is then opened in the
 // background, unless it is decided soon and the lease's expiry is a little before the true deadline.
 func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 	src, ingested := &trailer.Source, trailer.Ingested
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
-	cl.ended, cl.sole, cl.whole = ingested, sole, &playlist.Command{
-		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
-		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: cl.client.reading(ingested), Upload: playlist.Upload(trailer.Upload),
+	digest := proof.Digest(cl.client.network.Key, src)
+	cl.ended, cl.sole, cl.whole = ingested, sole, &pb.Segment{
+		Broadcast: src.Broadcast, Position: uint64(src.Position), Digest: digest[:],
+		DurationMs: src.DurationMs, Discontinuity: src.Discontinuity, Upload: playlist.Upload(trailer.Upload).Proto(),
 	}
 	if cl.asked.IsZero() {
 		return
@@ -256,7 +266,7 @@ func (cl *Claim) awaitNoDecision() bool {
 	}
 }
 
-func (cl *Claim) setDeciding(deciding bool) (open playlist.Command) {
+func (cl *Claim) setDeciding(deciding bool) (open *pb.Command) {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	cl.deciding = deciding
@@ -269,7 +279,7 @@ type Uploads struct {
 	Earlier uint8
 }
 
-// An Offer is a listing, or a gap if it has no renditions. Its fields are those of a playlist.Command.
+// An Offer is a listing, or a gap if it has no renditions. Its fields are those of a pb.Decide.
 type Offer struct {
 	Listing           playlist.Listing
 	Until             playlist.Time
@@ -289,12 +299,16 @@ type Offer struct {
 func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error) {
 	open := cl.setDeciding(true)
 	defer cl.setDeciding(false)
-	cmd := open
-	cmd.Op, cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed = playlist.OpDecide, offer.Listing, offer.Until, offer.Checked, offer.Refereed
-	cmd.Upload, cmd.EarlierUploads, cmd.Price = offer.Uploads.Last, offer.Uploads.Earlier, offer.Price
-	if !offer.Expires.IsZero() {
-		cmd.Expires = cl.client.reading(offer.Expires).Ms
+	seg := proto.CloneOf(open.GetOpen().Segment)
+	seg.Upload = offer.Uploads.Last.Proto()
+	decide := &pb.Decide{
+		Segment: seg, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
+		Checked: offer.Checked, Refereed: offer.Refereed, EarlierUploads: uint32(offer.Uploads.Earlier),
 	}
+	if !offer.Expires.IsZero() {
+		decide.Expires = cl.client.reading(offer.Expires).Ms
+	}
+	cmd := &pb.Command{Channel: open.Channel, Clock: open.Clock, ClockMs: open.ClockMs, Op: &pb.Command_Decide{Decide: decide}}
 	result, err := cl.client.call(ctx, cmd)
 	if errors.Is(err, playlist.ErrTakenOver) {
 		if decisionsRefused.Inc(); !offer.Listing.Gap() {
@@ -309,36 +323,34 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 
 // Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
 func (c *Client) Note(ctx context.Context, h *proof.Header, upload playlist.Upload, end time.Time) error {
-	cmd := c.aboutNominal(playlist.OpNote, h, end)
-	cmd.Upload = upload
+	cmd, seg := c.aboutNominal(h, upload, end)
+	cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
 	_, err := c.call(ctx, cmd)
 	return err
 }
 
 // Dispute records that an output has failed a check here. Any other gateway may then list the position, or its uploads, only as referees made it.
 func (c *Client) Dispute(ctx context.Context, h *proof.Header, uploads Uploads) error {
-	cmd := c.aboutHeader(playlist.OpDispute, h)
-	cmd.Upload, cmd.EarlierUploads = uploads.Last, uploads.Earlier
-	_, err := c.call(ctx, cmd)
+	dispute := &pb.Dispute{Segment: c.aboutHeader(h, uploads.Last), EarlierUploads: uint32(uploads.Earlier)}
+	_, err := c.call(ctx, &pb.Command{Channel: h.Channel, Clock: c.clock, Op: &pb.Command_Dispute{Dispute: dispute}})
 	return err
 }
 
 // Abort makes a gap of a leased position. It is for a segment that broke off, and that nobody can send again.
 func (c *Client) Abort(ctx context.Context, h *proof.Header) error {
-	_, err := c.call(ctx, c.aboutHeader(playlist.OpAbort, h))
+	abort := &pb.Abort{Segment: c.aboutHeader(h, playlist.Upload{})}
+	_, err := c.call(ctx, &pb.Command{Channel: h.Channel, Clock: c.clock, Op: &pb.Command_Abort{Abort: abort}})
 	return err
 }
 
-func (c *Client) aboutHeader(op playlist.Op, h *proof.Header) playlist.Command {
-	return playlist.Command{
-		Op: op, Channel: h.Channel, Broadcast: h.Broadcast, Position: h.Position,
-		Source: proof.Digest(c.network.Key, h), Ingested: playlist.Reading{Clock: c.clock},
-	}
+func (c *Client) aboutHeader(h *proof.Header, upload playlist.Upload) *pb.Segment {
+	digest := proof.Digest(c.network.Key, h)
+	return &pb.Segment{Broadcast: h.Broadcast, Position: uint64(h.Position), Digest: digest[:], Upload: upload.Proto()}
 }
 
-func (c *Client) aboutNominal(op playlist.Op, h *proof.Header, end time.Time) playlist.Command {
-	cmd := c.aboutHeader(op, h)
-	cmd.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
-	cmd.Ingested = c.reading(end.Add(-time.Duration(cmd.DurationMs) * time.Millisecond))
-	return cmd
+// aboutNominal begins a command about a segment that should end then.
+func (c *Client) aboutNominal(h *proof.Header, upload playlist.Upload, end time.Time) (*pb.Command, *pb.Segment) {
+	seg := c.aboutHeader(h, upload)
+	seg.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
+	return c.command(h.Channel, end.Add(-time.Duration(seg.DurationMs)*time.Millisecond)), seg
 }

@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/crash"
@@ -92,7 +95,7 @@ func (s *Server) Bar(channel string, bar playlist.Bar) (applied bool) {
 	applied = g.machine.Barred(channel, bar)
 	g.mu.Unlock()
 	if !applied && leadingTerm(s.node.Status(g.id)) != 0 {
-		g.proposer.submit(caller{}, &playlist.Command{Op: playlist.OpBar, Channel: channel, Bar: bar})
+		g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_Bar{Bar: bar.Proto()}})
 	}
 	return applied
 }
@@ -104,7 +107,7 @@ func (s *Server) Forget(channel string, below uint64) (gone bool) {
 	gone = !g.machine.Remembers(channel, below)
 	g.mu.Unlock()
 	if !gone && leadingTerm(s.node.Status(g.id)) != 0 {
-		g.proposer.submit(caller{}, &playlist.Command{Op: playlist.OpForget, Channel: channel, Bar: playlist.Bar{Ends: below}})
+		g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_Forget{Forget: &pb.Forget{Ends: below}}})
 	}
 	return gone
 }
@@ -248,27 +251,12 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
 	case kindCommand:
-		var r request
-		g, err := s.route(frame.Decode(&r), &r.ref)
+		var r ref
+		g, err := s.route(frame.Decode(&r), &r)
 		if err != nil {
 			return err
 		}
-		if r.Command.Op == playlist.OpBar || r.Command.Op == playlist.OpForget {
-			return errors.New("only a ledger node may bar or forget a channel")
-		}
-		if (r.Command.Op == playlist.OpTold) != (conn.Peer().Role == proof.RoleAdmin) {
-			return errors.New("only an admin may say what the webhook was told, and only a gateway may give any other command")
-		}
-		if r.Command.Channel != "" && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
-			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
-		}
-		if r.Command.Op == playlist.OpCollect && s.Paused() {
-			// Until the change logs have been redone, a notice may be one that the service has had.
-			s.writeBatcher.hold(conn, kindResult, &reply{ref: r.ref})
-			return nil
-		}
-		r.Command.Displaces = 0 // Only the leader says so.
-		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)
+		return s.command(l, g, r)
 	case kindReadIndex, kindLeave:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
@@ -292,6 +280,34 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		g.unwatch(conn, r.Channel)
 	default:
 		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
+	}
+	return nil
+}
+
+// command reads a command's payload, and proposes it if its sender may give it.
+func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
+	payload, err := l.conn.Payload()
+	if err != nil {
+		return err
+	}
+	cmd := new(pb.Command)
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, cmd); err != nil {
+		return fmt.Errorf("a playlist command: %w", err)
+	}
+	from := caller{s.writeBatcher, l.conn, r}
+	switch {
+	case cmd.GetBar() != nil || cmd.GetForget() != nil:
+		return errors.New("only a ledger node may bar or forget a channel")
+	case (cmd.GetTold() != nil) != (l.conn.Peer().Role == proof.RoleAdmin):
+		return errors.New("only an admin may say what the webhook was told, and only a gateway may give any other command")
+	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):
+		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)
+	case cmd.GetCollect() != nil && s.Paused():
+		// Until the change logs have been redone, a notice may be one that the service has had.
+		from.tell(kindResult)
+	default:
+		cmd.Displaces = 0 // Only the leader says so.
+		g.proposer.submit(from, cmd)
 	}
 	return nil
 }

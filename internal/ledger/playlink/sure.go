@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
 // sureEvery is how often a claim that is in doubt is looked at. That is rare, and a segment waits for it.
@@ -51,8 +51,8 @@ func (cl *Claim) Sole() bool {
 // held needs cl.mu, as does open.
 func (cl *Claim) held() bool { return cl.alone && cl.group.heardSince(cl.asked, time.Now()) }
 
-func (cl *Claim) open() playlist.Command {
-	cmd := *cl.whole
-	cmd.Sole = cl.sole && cl.held()
+func (cl *Claim) open() *pb.Command {
+	cmd := cl.client.command(cl.header.Channel, cl.ended)
+	cmd.Op = &pb.Command_Open{Open: &pb.Open{Segment: cl.whole, Sole: cl.sole && cl.held()}}
 	return cmd
 }

@@ -44,12 +44,12 @@ func (c *writeBatcher) deliver() {
 }
 
 // send writes a frame as soon as the spacing allows.
-func (c *writeBatcher) send(conn *transport.Conn, kind transport.Kind, head canon.Value) {
+func (c *writeBatcher) send(conn *transport.Conn, kind transport.Kind, head canon.Value, payload ...[]byte) {
 	if c.spacing.Load() == 0 {
-		_ = conn.Send(kind, head)
+		_ = conn.Send(kind, head, payload...)
 		return
 	}
-	c.hold(conn, kind, head)
+	c.hold(conn, kind, head, payload...)
 	c.deliver()
 }
 

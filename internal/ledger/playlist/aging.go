@@ -136,7 +136,7 @@ func (ch *channel) advance(now Time, shown func(*Entry)) bool {
 		ch.pending = nil
 	}
 	if len(s.infos) == 0 && len(ch.pending) == 0 {
-		ch.uploads = nil
+		ch.old.uploads = nil
 	}
 	s.revision++
 	return true

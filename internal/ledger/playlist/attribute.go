@@ -3,8 +3,6 @@ package playlist
 import (
 	"math"
 	"slices"
-
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // This file decides whether an upload may be listed, by its uploader's role. Gateways bring every file here, the refused ones
@@ -19,31 +17,24 @@ type Attribution struct {
 	Joins bool
 }
 
-// Fields implements canon.Value.
-func (a *Attribution) Fields(c *canon.Codec) {
-	canon.U64(c, &a.Newest)
-	c.Bool(&a.Ended)
-	c.Bool(&a.Joins)
-}
-
 // inquire runs Attribute.
-func (ch *channel) inquire(now Time, cmd *Command) (r Result) {
-	v := &visit{cmd.file(), now, cmd.Ingested.Clock}
+func (ch *channel) inquire(now Time, cmd origin, file *File, closing bool) (r Result) {
+	v := &visit{file, now, cmd.Ingested.Clock}
 	if cmd.AgeMs != math.MaxUint32 {
 		v.came -= min(now, Time(cmd.AgeMs))
 	}
 	var u *uploader
-	if cmd.Closing {
+	if closing {
 		r.Refusal = ch.mayClose(now, v)
 	} else {
-		u, r = ch.attribute(now, v, cmd)
+		u, r = ch.attribute(now, v)
 	}
 	r.Attribution = Attribution{ch.broadcast.Number, ch.phase == ended, u != nil && u.role == incumbent && ch.phase != ended}
 	return r
 }
 
 // attribute records a file as its uploader's. The result is zero if it may be listed, now or after a Start.
-func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Result) {
+func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
 	s := &ch.senders
 	for i := range s.uploaders {
 		u := &s.uploaders[i]
@@ -60,14 +51,14 @@ func (ch *channel) attribute(now Time, v *visit, cmd *Command) (*uploader, Resul
 		s.uploaders = slices.DeleteFunc(s.uploaders, func(u uploader) bool { return u.role < incumbent && u.first == v.Upload })
 		on = s.incumbent()
 	}
-	again, replay := ch.repeated(cmd)
+	again, replay := ch.repeated(v.File)
 	if replay && v.Number > 1 && again.listed == 0 && ch.sending(now) {
 		replay = false // One that moved here in mid-stream may well retry a first file that failed.
 	}
 	// An earlier uploader's bytes are its retry, unless the one on air sends the same pictures.
 	borrowed := again != nil && !replay && !slices.Contains(s.run(), *again)
 	retry := again != nil && !replay && !borrowed
-	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
+	if r := ch.recall(v.File); r.Refusal != 0 || r.Listed != nil {
 		if retry && on != nil && v.Number > on.last.Number {
 			on.hear(v) // Its gateway took it in an outage.
 		}

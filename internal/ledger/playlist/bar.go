@@ -1,6 +1,6 @@
 package playlist
 
-import "github.com/tombola-live/tombola/proof/canon"
+import pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 
 // A Bar is what the money group has ordered for a channel. The playlist group enforces it, since a gateway may be paused or dead.
 type Bar struct {
@@ -9,12 +9,6 @@ type Bar struct {
 	Suspended bool
 	// Fresh, which only a command has, says that the order is not from before there were bars. So it also ends a broadcast that is.
 	Fresh bool
-}
-
-// Fields implements canon.Value.
-func (b *Bar) Fields(c *canon.Codec) {
-	canon.U64(c, &b.Ends)
-	c.Bool(&b.Suspended)
 }
 
 func (b Bar) follows(other Bar) bool {
@@ -37,14 +31,10 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended || bar.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if bar.Ends > ch.senders.ends {
-			switch {
-			case bar.Suspended: // After that an uploader may go on.
-			case len(ch.senders.uploaders) > 0:
+			if !bar.Suspended { // After a suspension an uploader may go on.
 				ch.senders.banish()
-			case ch.sending(m.now):
-				ch.senders.orderOff(m.now)
 			}
-			m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
+			m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Stopped: true})
 			until = ch.next()
 		}
 		for i := 0; i < len(ch.pending) && ch.pending[i].entry.Position < until; i++ {

@@ -1,8 +1,12 @@
 package playlist
 
 import (
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A viewHeader is a View without its entries.
@@ -13,7 +17,6 @@ type viewHeader struct {
 	ladder          []proof.Profile
 	ended           bool
 	broadcast       uint64
-	firstUpload     Upload
 }
 
 // bounds is all of a Change but its entries.
@@ -23,33 +26,24 @@ type bounds struct {
 	oldest, from proof.Position
 }
 
-func (b *bounds) Fields(c *canon.Codec) {
-	b.fieldsV1(c)
-	canon.U64(c, &b.broadcast)
-	b.firstUpload.Fields(c)
-}
-
-func (b *bounds) fieldsV1(c *canon.Codec) {
-	canon.U64(c, &b.revision)
-	canon.U64(c, &b.first)
-	canon.U64(c, &b.discontinuities)
-	canon.List(c, &b.ladder, proof.MaxRenditions)
-	c.Bool(&b.ended)
-	canon.U64(c, &b.oldest)
-	canon.U64(c, &b.from)
-}
-
 // A Change is a View without the entries that its receiver already has.
 type Change struct {
 	bounds
 	added []Entry
 }
 
-// Fields implements canon.Value.
-func (ch *Change) Fields(c *canon.Codec) {
-	ch.bounds.Fields(c)
-	canon.List(c, &ch.added, 2*MaxEntries)
-	c.Require(ch.sound())
+// DecodeChange reads what Machine.Since returned.
+func DecodeChange(data []byte) (*Change, error) {
+	var m pb.Change
+	if err := proto.Unmarshal(data, &m); err != nil {
+		return nil, err
+	}
+	header := viewHeader{m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast}
+	change := &Change{bounds{header, proof.Position(m.Oldest), proof.Position(m.From)}, convert(m.Entries, entryOf)}
+	if !change.sound() {
+		return nil, errors.New("its positions do not fit together")
+	}
+	return change, nil
 }
 
 func (ch *Change) sound() bool {

@@ -3,6 +3,7 @@ package playlist
 import (
 	"slices"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -51,8 +52,8 @@ type channel struct {
 	shown   window
 	pending []slot // the positions from shown.next() on
 	senders senders
-	doubts  []doubt        // the last few, oldest first
-	uploads []listedUpload // likewise, of logs before version 5
+	doubts  []doubt // the last few, oldest first
+	old     oldChannel
 
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
@@ -76,14 +77,11 @@ type slot struct {
 	contested bool
 	// exposed says that two gateways may have had the trailer.
 	exposed bool
-	// sentMs is the latest of a holder.
-	sentMs uint32
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64
 	// file is the upload that its segment is a part of, if any.
 	file Upload
-	// In logs before version 5, upload is the one that its segment ends in, and retried the lowest that a later broadcast began with.
-	upload, retried Upload
+	old  oldSlot
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -91,26 +89,42 @@ func (s *slot) opened() bool { return s.source != proof.Hash{} }
 // next returns the position after all that are shown or pending.
 func (ch *channel) next() proof.Position { return ch.shown.next() + proof.Position(len(ch.pending)) }
 
-func (ch *channel) start(now Time, cmd *Command) Result {
-	if i := slices.Index(ch.nonces, cmd.Nonce); i >= 0 {
-		if i < len(ch.nonces)-1 || ch.phase == ended {
-			return Result{Refusal: ErrFenced}
-		}
-		return Result{Broadcast: ch.broadcast}
-	}
-	if ch.bar.Suspended {
-		return Result{Refusal: ErrSuspended}
-	}
-	if slices.Contains(ch.sessions, session(cmd.Session)) {
-		return Result{Refusal: ErrReplayed}
-	}
-	if cmd.beforeV5 {
-		if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
-			return refusal
-		}
-	} else if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil || r.Behind != 0 {
+func (ch *channel) start(now Time, cmd *start) Result {
+	if r, answered := ch.screen(cmd); answered {
 		return r
 	}
+	if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil || r.Behind != 0 {
+		return r
+	}
+	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
+	// One that should have ended by now was lost with its gateway.
+	if !ch.lastShouldHaveEnded(now) {
+		ch.dropArriving()
+	}
+	ch.begin(now, cmd)
+	if cmd.File.Sum != 0 {
+		ch.fateOf(cmd.File.Upload, ch.broadcast.Number).hash = cmd.File.Hash
+	}
+	return Result{Broadcast: ch.broadcast}
+}
+
+// screen answers a Start that is a repeat, or that is refused whoever is on air.
+func (ch *channel) screen(cmd *start) (r Result, answered bool) {
+	switch i := slices.Index(ch.nonces, cmd.Nonce); {
+	case i >= 0 && (i < len(ch.nonces)-1 || ch.phase == ended):
+		return Result{Refusal: ErrFenced}, true
+	case i >= 0:
+		return Result{Broadcast: ch.broadcast}, true
+	case ch.bar.Suspended:
+		return Result{Refusal: ErrSuspended}, true
+	case slices.Contains(ch.sessions, session(cmd.Session)):
+		return Result{Refusal: ErrReplayed}, true
+	}
+	return Result{}, false
+}
+
+// begin fences the newest broadcast, and puts the next on air.
+func (ch *channel) begin(now Time, cmd *start) {
 	if cmd.Session != 0 {
 		ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], session(cmd.Session))
 	}
@@ -118,13 +132,6 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		ch.nonces = ch.nonces[1:]
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
-	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
-	// One that should have ended by now was lost with its gateway.
-	if cmd.beforeV5 {
-		ch.makeWayV4(now, cmd)
-	} else if !ch.lastShouldHaveEnded(now) {
-		ch.dropArriving()
-	}
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
@@ -133,11 +140,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		}
 	}
 	ch.broadcast = Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
-	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, !cmd.released
-	if ch.shown.firstUpload = cmd.Upload; cmd.Upload.Sum != 0 && !cmd.beforeV5 {
-		ch.fateOf(cmd.Upload, ch.broadcast.Number).hash = cmd.UploadHash
-	}
-	return Result{Broadcast: ch.broadcast}
+	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, true
 }
 
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.
@@ -154,23 +157,24 @@ func (ch *channel) dropArriving() {
 	}
 }
 
-func (ch *channel) end(now Time, cmd *Command) Result {
+func (ch *channel) end(now Time, cmd *pb.End) Result {
+	next := proof.Position(cmd.Next)
 	if cmd.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
 	}
 	if cmd.Stopped {
 		ch.dropArriving()
 	}
-	if ch.phase != ended && cmd.Position > ch.next() {
+	if ch.phase != ended && next > ch.next() {
 		// The last segments may still be on their way, through other gateways.
 		had := len(ch.pending)
-		ch.reach(min(cmd.Position, ch.shown.next()+MaxAhead) - 1)
+		ch.reach(min(next, ch.shown.next()+MaxAhead) - 1)
 		if len(ch.pending) > had {
 			ch.pending[len(ch.pending)-1].deadline = now.Add(Deadline)
 		}
 	}
 	for i := range ch.pending {
-		if s := &ch.pending[i]; s.leased() && s.entry.Position >= max(cmd.Position, ch.broadcast.Next) {
+		if s := &ch.pending[i]; s.leased() && s.entry.Position >= max(next, ch.broadcast.Next) {
 			ch.gap(now, i)
 		}
 	}
@@ -180,70 +184,104 @@ func (ch *channel) end(now Time, cmd *Command) Result {
 
 // skip takes a sender's word for deadlines that passed while it could not open their positions.
 // Otherwise they would be settled only by the deadline of a later one.
-func (ch *channel) skip(now Time, cmd *Command) Result {
+func (ch *channel) skip(now Time, cmd *pb.Skip) Result {
+	next := proof.Position(cmd.Next)
 	if cmd.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
 	}
 	for i := range ch.pending {
 		s := &ch.pending[i]
-		if p := s.entry.Position; p >= ch.broadcast.Next && p < cmd.Position && !s.decided {
+		if p := s.entry.Position; p >= ch.broadcast.Next && p < next && !s.decided {
 			ch.gap(now, i)
 			// The next position may be opened later, and gap cannot see that.
-			s.entry.Discontinuity = s.entry.Discontinuity || !s.opened() && p+1 == cmd.Position
+			s.entry.Discontinuity = s.entry.Discontinuity || !s.opened() && p+1 == next
 		}
 	}
 	return Result{}
 }
 
-// segment runs Open and Decide.
-func (ch *channel) segment(now Time, hour uint32, cmd *Command) Result {
-	source, decided := ch.lookUp(cmd.Position)
-	known := source == cmd.Source
-	if cmd.Broadcast != ch.broadcast.Number {
-		// A fenced broadcast may only finish what it began.
-		s := ch.slot(cmd.Position)
-		leased := s != nil && s.leased() && !s.decided && s.lease.broadcast == cmd.Broadcast
-		if !known && !leased || decided != nil && cmd.Op == OpOpen {
-			return Result{Refusal: ErrFenced}
-		}
-	} else if refusal := ch.checkPosition(cmd.Position); refusal != 0 {
+// open runs Open. If the command waits, it binds the source but takes the position from nobody.
+func (ch *channel) open(now Time, seg *segment, waits, sole bool) Result {
+	source, decided := ch.lookUp(seg.Position)
+	if decided != nil && seg.Broadcast != ch.broadcast.Number {
+		return Result{Refusal: ErrFenced}
+	}
+	if refusal := ch.checkSource(seg, source); refusal != 0 {
 		return Result{Refusal: refusal}
-	} else if !known && source != (proof.Hash{}) {
-		return Result{Refusal: ErrConflict}
 	}
 	if decided != nil {
 		return Result{Entry: decided}
 	}
+	s := ch.bind(now, seg)
+	if s.hold(seg.Ingested.Clock, !waits) && !sole {
+		s.exposed = true
+	}
+	if s.overdue(now) {
+		return ch.giveUp(now, s)
+	}
+	return Result{Reopened: source == seg.Source || s.contested}
+}
 
-	i := ch.open(now, cmd)
-	s := &ch.pending[i]
+// decide runs Decide.
+func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) Result {
+	source, decided := ch.lookUp(seg.Position)
+	if refusal := ch.checkSource(seg, source); refusal != 0 {
+		return Result{Refusal: refusal}
+	}
+	if decided != nil {
+		return Result{Entry: decided}
+	}
+	s, gateway, listing := ch.bind(now, seg), seg.Ingested.Clock, listingOf(cmd.Listing)
+	s.hold(gateway, false)
+	earlier, until := uint8(cmd.EarlierUploads), Time(cmd.Until)
 	switch {
-	case s.deadline <= now, s.ageUnknown, cmd.Broadcast != ch.broadcast.Number && s.superseded(cmd.Upload):
-		ch.gap(now, i)
-	case s.outdates(cmd):
+	case s.overdue(now):
+		return ch.giveUp(now, s)
+	case !s.accepts(gateway, cmd):
 		return Result{Refusal: ErrTakenOver}
-	case cmd.Op == OpOpen:
-		return Result{Reopened: known || s.contested}
-	case !s.accepts(cmd):
-		return Result{Refusal: ErrTakenOver}
-	case cmd.Listing.Gap():
-		ch.gap(now, i)
-	case s.needsReferees(cmd), ch.doubted(cmd, true) && !cmd.Refereed:
+	case listing.Gap():
+		return ch.giveUp(now, s)
+	case !cmd.Refereed && (s.disputedElsewhere(gateway) || ch.doubted(seg, earlier, true)):
 		return Result{Refusal: ErrDisputed}
-	case ch.doubted(cmd, false) && !cmd.Checked:
+	case !cmd.Checked && ch.doubted(seg, earlier, false):
 		return Result{Refusal: ErrTakenOver}
 	case cmd.Stale:
 		return Result{Refusal: ErrStale}
-	case cmd.Until <= now:
+	case until <= now:
 		return Result{Refusal: ErrExpired}
-	default:
-		ch.lifetime = min(cmd.Until-now, maxLifetime)
-		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
-		ch.noteListed(cmd, &s.entry)
-		ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})
 	}
-	entry := s.entry
-	return Result{Entry: &entry}
+	ch.lifetime = min(until-now, maxLifetime)
+	s.entry.Listing, s.entry.Until, s.decided = listing, now+ch.lifetime, true
+	ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})
+	return Result{Entry: new(s.entry)}
+}
+
+func (s *slot) overdue(now Time) bool { return s.deadline <= now || s.ageUnknown }
+
+// giveUp makes a gap of a pending position, and answers with it.
+func (ch *channel) giveUp(now Time, s *slot) Result {
+	ch.gap(now, int(s.entry.Position-ch.shown.next()))
+	return Result{Entry: new(s.entry)}
+}
+
+// checkSource says why a segment may not be at a position that has this source, or returns zero.
+func (ch *channel) checkSource(seg *segment, source proof.Hash) Refusal {
+	known := source == seg.Source
+	if seg.Broadcast != ch.broadcast.Number {
+		// A fenced broadcast may only finish what it began.
+		s := ch.slot(seg.Position)
+		if leased := s != nil && s.leased() && !s.decided && s.lease.broadcast == seg.Broadcast; !known && !leased {
+			return ErrFenced
+		}
+		return 0
+	}
+	if refusal := ch.checkPosition(seg.Position); refusal != 0 {
+		return refusal
+	}
+	if !known && source != (proof.Hash{}) {
+		return ErrConflict
+	}
+	return 0
 }
 
 // checkPosition says why the newest broadcast may not use a position, or returns zero.
@@ -285,24 +323,21 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 	return s.source, &entry
 }
 
-// open records an undecided position's source, and returns its index in pending.
+// bind records an undecided position's source, and returns its slot.
 // A resend can bring the deadline forward, but never put it back.
-func (ch *channel) open(now Time, cmd *Command) int {
-	i := ch.reach(cmd.Position)
+func (ch *channel) bind(now Time, seg *segment) *slot {
+	i := ch.reach(seg.Position)
 	s := &ch.pending[i]
-	if s.hold(cmd); cmd.beforeV5 && !cmd.released && !s.opened() {
-		s.upload = cmd.Upload
-	}
 	if !s.opened() {
-		s.source, s.ingested, s.entry.DurationMs = cmd.Source, cmd.Ingested, cmd.DurationMs
+		s.source, s.ingested, s.entry.DurationMs = seg.Source, seg.Ingested, seg.DurationMs
 		s.lease = lease{}
-		s.entry.Discontinuity = s.entry.Discontinuity || cmd.Discontinuity
+		s.entry.Discontinuity = s.entry.Discontinuity || seg.Discontinuity
 		if ch.heard = now; ch.phase == silent {
 			ch.phase = onAir
 		}
 	}
-	s.deadline = min(s.deadline, deadlineAt(now, 0, int64(cmd.AgeMs)))
-	return i
+	s.deadline = min(s.deadline, deadlineAt(now, 0, int64(seg.AgeMs)))
+	return s
 }
 
 // reach makes slots up to and including p, and returns its index in pending.

@@ -2,12 +2,13 @@ package playlist
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
@@ -33,17 +34,18 @@ func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLeader()
-			l.apply(startOf("c", "a"))
+			l.apply(newStart("c", "a"))
 			for i, signed := range c.signed {
 				cmd := l.openOf("c", 1, proof.Position(i), fmt.Sprint(i), 1, 0)
-				cmd.Op, cmd.Until, cmd.Discontinuity = OpDecide, l.machine.Now()+30_000, i > 0 && i == c.breakAt
+				SegmentOf(cmd).Discontinuity = i > 0 && i == c.breakAt
+				var listing Listing
 				if signed != gap {
-					cmd.Listing = listingBy("gw1")
+					listing = listingBy("gw1")
 				}
 				if signed != gap && signed != unsigned {
-					cmd.Listing.Time = uint64(start + signed)
+					listing.Time = uint64(start + signed)
 				}
-				require.Zero(t, l.apply(cmd).Results[0].Refusal)
+				require.Zero(t, l.apply(decideOf(cmd, listing, l.machine.Now()+30_000)).Results[0].Refusal)
 				l.restart(t)
 			}
 			var dates []int64
@@ -57,23 +59,26 @@ func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
 
 func TestAListingsDetailsAreStoredInFewBytes(t *testing.T) {
 	l := newLeader()
-	l.apply(startOf("c", "a"))
+	l.apply(newStart("c", "a"))
 	listing := Listing{Holders: [2]string{"gateway-1", "gateway-2"}, Time: 1_800_000_000_000, Captions: 5}
 	for _, p := range proof.DefaultLadder() {
 		listing.Renditions = append(listing.Renditions, Rendition{Name: p.Name, Codecs: "avc1.64001f,mp4a.40.2", FrameRate: 2997, Flags: Substitute | HLG})
 	}
 	for _, position := range []proof.Position{1, 0} { // The first waits for the other.
 		cmd := l.openOf("c", 1, position, fmt.Sprint(position), 1, 0)
-		cmd.Op, cmd.Until, cmd.Listing = OpDecide, l.machine.Now()+30_000, listing
-		cmd.Listing.Time += 2000 * uint64(position)
-		var logged Command
-		require.NoError(t, canon.Unmarshal(canon.Marshal(&cmd), &logged))
-		l.apply(logged)
+		cmd = decideOf(cmd, listing, l.machine.Now()+30_000)
+		cmd.GetDecide().Listing.UnixMs += 2000 * uint64(position)
+		l.apply(cmd)
 		l.restart(t)
 	}
 	entry := l.machine.View("c").Entries[1]
 	listing.Time += 2000
 	require.Equal(t, listing, entry.Listing)
-	require.Len(t, canon.Marshal(&entry), len(canon.Marshal((*entryV1)(&entry)))+21)
-	t.Log("an entry's bytes:", len(canon.Marshal(&entry)))
+	bare := entry
+	bare.Time, bare.Captions, bare.Renditions = 0, 0, slices.Clone(entry.Renditions)
+	for i := range bare.Renditions {
+		bare.Renditions[i].FrameRate, bare.Renditions[i].Flags = 0, 0
+	}
+	require.Equal(t, proto.Size(bare.proto())+29, proto.Size(entry.proto()))
+	t.Log("an entry's bytes:", proto.Size(entry.proto()))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A debut is a broadcast that is over and has shown nothing yet, though it has pending positions. If one of them is listed, it is announced then.
@@ -13,13 +12,6 @@ type debut struct {
 	broadcast uint64
 	from, to  proof.Position
 	end       Turn
-}
-
-func (d *debut) Fields(c *canon.Codec) {
-	canon.U64(c, &d.broadcast)
-	canon.U64(c, &d.from)
-	canon.U64(c, &d.to)
-	canon.U8(c, &d.end)
 }
 
 // end returns how an unlisted broadcast has ended, or 0.
@@ -36,9 +28,6 @@ func (a announced) end() Turn {
 
 // putOff keeps the notices of a broadcast that was so announced, and whose positions end before to.
 func (m *Machine) putOff(ch *channel, b Broadcast, was announced, to proof.Position) {
-	if m.batch.beforeV5 {
-		return
-	}
 	if was >= unlisted {
 		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced)})
 	}

@@ -25,8 +25,8 @@ func (d *doubt) Fields(c *canon.Codec) {
 	c.Bool(&d.failed)
 }
 
-func (cmd *Command) firstUpload() uint64 {
-	return cmd.Upload.Number - min(uint64(cmd.EarlierUploads), cmd.Upload.Number)
+func (seg *segment) firstUpload(earlier uint8) uint64 {
+	return seg.Upload.Number - min(uint64(earlier), seg.Upload.Number)
 }
 
 func (ch *channel) addDoubt(d doubt) {
@@ -36,9 +36,9 @@ func (ch *channel) addDoubt(d doubt) {
 }
 
 // doubted reports whether a listing has a part of an upload that failed a check in another broadcast, or else that may have.
-func (ch *channel) doubted(cmd *Command, failed bool) bool {
+func (ch *channel) doubted(cmd *segment, earlier uint8, failed bool) bool {
 	return cmd.Upload.Sum != 0 && slices.ContainsFunc(ch.doubts, func(d doubt) bool {
-		return d.failed == failed && d.broadcast != cmd.Broadcast && d.first <= cmd.Upload.Number && cmd.firstUpload() <= d.last
+		return d.failed == failed && d.broadcast != cmd.Broadcast && d.first <= cmd.Upload.Number && cmd.firstUpload(earlier) <= d.last
 	})
 }
 
@@ -64,9 +64,4 @@ func (ch *channel) doubtRetries(u Upload) {
 	if u.Sum != 0 && unlisted > 0 {
 		ch.addDoubt(doubt{u.Number, u.Number + min(unlisted, ReplayUploads) - 1, ch.broadcast.Number, false})
 	}
-}
-
-// resumesWith reports whether no upload is missing between those that are listed and this one.
-func (ch *channel) resumesWith(u Upload) bool {
-	return u.Sum != 0 && (len(ch.uploads) == 0 || u.Number <= ch.uploads[len(ch.uploads)-1].Number+1)
 }

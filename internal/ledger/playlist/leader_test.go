@@ -5,9 +5,10 @@ import (
 	"io"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const testGateways = 3
@@ -32,16 +33,23 @@ func (l *leader) reading(gateway uint64, ageMs int64) Reading {
 	return Reading{Clock: gateway, Ms: l.real - ageMs + int64(gateway)*1e9}
 }
 
-func (l *leader) commit(b *Batch) Outcome {
-	b.Epoch, b.Elapsed = l.epoch, Time(l.real-l.began)
+// commit applies a batch by way of its entry in the log.
+func (l *leader) commit(b *pb.Batch) Outcome {
+	b.Version, b.Epoch, b.Elapsed = Version, l.epoch, uint64(l.real-l.began)
 	if l.wall != 0 {
-		b.Date = uint64(l.wall + l.real)
+		b.UnixMs = uint64(l.wall + l.real)
 	}
-	l.log = append(l.log, canon.Marshal(b))
-	return l.machine.Apply(b)
+	l.log = append(l.log, Encode(b))
+	out, err := l.machine.ApplyEntry(l.log[len(l.log)-1])
+	if err != nil {
+		panic(err)
+	}
+	return out
 }
 
-func (l *leader) apply(commands ...Command) Outcome { return l.commit(&Batch{Commands: commands}) }
+func (l *leader) apply(commands ...*pb.Command) Outcome {
+	return l.commit(&pb.Batch{Commands: commands})
+}
 
 func (l *leader) holder(channel string, p proof.Position) uint64 {
 	if ch := l.machine.channels[channel]; ch != nil && ch.slot(p) != nil {
@@ -59,10 +67,10 @@ func (l *leader) wait(ms int64) Outcome {
 func (l *leader) elect(outageMs int64, lost uint64) Outcome {
 	l.real += outageMs
 	l.epoch, l.began = l.epoch+1, l.real
-	b := Batch{Begins: true}
+	b := pb.Batch{Begins: true}
 	for gateway := uint64(1); gateway <= testGateways; gateway++ {
 		if gateway != lost {
-			b.Readings = append(b.Readings, l.reading(gateway, 0))
+			b.Readings = append(b.Readings, l.reading(gateway, 0).Proto())
 		}
 	}
 	return l.commit(&b)
@@ -82,8 +90,8 @@ func (m *Machine) change(channel string, next proof.Position) *Change {
 	if encoded == nil {
 		return nil
 	}
-	change := new(Change)
-	if err := canon.Unmarshal(encoded, change); err != nil {
+	change, err := DecodeChange(encoded)
+	if err != nil {
 		panic(err)
 	}
 	return change
@@ -103,17 +111,66 @@ func (l *leader) restart(t require.TestingT) {
 	l.machine = restored
 }
 
-func startOf(channel, name string) Command {
-	cmd := Command{Op: OpStart, Channel: channel, Ladder: proof.DefaultLadder()}
-	copy(cmd.Nonce[:], name)
+func newStart(channel, name string) *pb.Command {
+	var n nonce
+	copy(n[:], name)
+	return &pb.Command{Channel: channel, Op: &pb.Command_Start{Start: &pb.Start{Nonce: n[:], Ladder: LadderProto(proof.DefaultLadder())}}}
+}
+
+func newEnd(channel string, broadcast uint64, next proof.Position) *pb.Command {
+	return &pb.Command{Channel: channel, Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Next: uint64(next)}}}
+}
+
+func newSkip(channel string, broadcast uint64, next proof.Position) *pb.Command {
+	return &pb.Command{Channel: channel, Op: &pb.Command_Skip{Skip: &pb.Skip{Broadcast: broadcast, Next: uint64(next)}}}
+}
+
+func newLeap(channel string, broadcast uint64, to proof.Position) *pb.Command {
+	return &pb.Command{Channel: channel, Op: &pb.Command_Leap{Leap: &pb.Leap{Broadcast: broadcast, Position: uint64(to)}}}
+}
+
+func newBar(channel string, bar Bar) *pb.Command {
+	return &pb.Command{Channel: channel, Op: &pb.Command_Bar{Bar: bar.Proto()}}
+}
+
+func newCollect(gateway uint64, answers []Answer) *pb.Command {
+	return &pb.Command{Clock: gateway, Op: &pb.Command_Collect{Collect: Round{answers}.Proto()}}
+}
+
+// from has a command come from a gateway, about a moment that was ageMs ago.
+func (l *leader) from(cmd *pb.Command, gateway uint64, ageMs int64) *pb.Command {
+	cmd.Clock, cmd.ClockMs, cmd.AgeMs = gateway, l.reading(gateway, ageMs).Ms, uint32(ageMs)
 	return cmd
 }
 
-func (l *leader) openOf(channel string, broadcast uint64, p proof.Position, source string, gateway uint64, ageMs int64) Command {
-	return Command{
-		Op: OpOpen, Channel: channel, Broadcast: broadcast, Position: p, Source: proof.Sum([]byte(source)),
-		DurationMs: 2000, Ingested: l.reading(gateway, ageMs), AgeMs: uint32(ageMs),
+func (l *leader) openOf(channel string, broadcast uint64, p proof.Position, source string, gateway uint64, ageMs int64) *pb.Command {
+	seg := &pb.Segment{Broadcast: broadcast, Position: uint64(p), Digest: new(proof.Sum([]byte(source)))[:], DurationMs: 2000}
+	return l.from(&pb.Command{Channel: channel, Op: &pb.Command_Open{Open: &pb.Open{Segment: seg}}}, gateway, ageMs)
+}
+
+// as returns another operation on the segment of an Open. Its "gap" is a Decide.
+func as(op string, open *pb.Command) *pb.Command {
+	cmd := proto.CloneOf(open)
+	switch seg := SegmentOf(cmd); op {
+	case "lease":
+		cmd.Op = &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}
+	case "note":
+		cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
+	case "dispute":
+		cmd.Op = &pb.Command_Dispute{Dispute: &pb.Dispute{Segment: seg}}
+	case "abort":
+		cmd.Op = &pb.Command_Abort{Abort: &pb.Abort{Segment: seg}}
+	case "gap":
+		cmd.Op = &pb.Command_Decide{Decide: &pb.Decide{Segment: seg}}
 	}
+	return cmd
+}
+
+// decideOf returns the Decide that follows an Open.
+func decideOf(open *pb.Command, listing Listing, until Time) *pb.Command {
+	cmd := as("gap", open)
+	cmd.GetDecide().Listing, cmd.GetDecide().Until = listing.Proto(), uint64(until)
+	return cmd
 }
 
 func listingBy(holder string) Listing {

@@ -12,18 +12,18 @@ const (
 	keptGaps = MaxAhead - 16
 )
 
-// leap makes gaps of a broadcast's positions up to keptGaps before the command's. Those that the group
+// leap makes gaps of a broadcast's positions up to keptGaps before the one that it has reached. Those that the group
 // has never heard of are not stored: they leave the playlist at once, with all before them.
-func (m *Machine) leap(ch *channel, cmd *Command, out *Outcome) Result {
+func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, out *Outcome) Result {
 	switch {
-	case cmd.Broadcast != ch.broadcast.Number:
+	case broadcast != ch.broadcast.Number:
 		return Result{Refusal: ErrFenced}
-	case ch.checkPosition(cmd.Position) != ErrTooFarAhead:
+	case ch.checkPosition(reached) != ErrTooFarAhead:
 		return Result{} // Another segment has made the leap.
-	case cmd.Position-ch.shown.next() > MaxLeap:
+	case reached-ch.shown.next() > MaxLeap:
 		return Result{Refusal: ErrTooFarAhead}
 	}
-	to := cmd.Position - keptGaps
+	to := reached - keptGaps
 	for i := range ch.pending {
 		if ch.pending[i].entry.Position < to {
 			ch.gap(m.now, i)

@@ -6,25 +6,27 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func leapTo(p proof.Position) Command {
-	return Command{Op: OpLeap, Channel: "news", Broadcast: 1, Position: p}
+func leapTo(p proof.Position) *pb.Command {
+	return newLeap("news", 1, p)
 }
 
 // listAt lists a position, and gives up all before it.
 func (l *leader) listAt(t *testing.T, p proof.Position) {
 	t.Helper()
 	cmd := l.openOf("news", 1, p, fmt.Sprint(p), 1, 0)
-	cmd.Op, cmd.Listing, cmd.Until, cmd.Discontinuity = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000, p == 0
-	require.Zero(t, l.apply(cmd, Command{Op: OpSkip, Channel: "news", Broadcast: 1, Position: p}).Results[0].Refusal)
+	SegmentOf(cmd).Discontinuity = p == 0
+	cmd = decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+30_000)
+	require.Zero(t, l.apply(cmd, newSkip("news", 1, p)).Results[0].Refusal)
 }
 
 func onAirWithNotices(t *testing.T) *leader {
-	l, start := newLeader(), startOf("news", "first")
-	start.Announce = AnnounceAll
+	l, start := newLeader(), newStart("news", "first")
+	start.GetStart().Announce = uint32(AnnounceAll)
 	l.apply(start)
 	l.listAt(t, 0)
 	return l
@@ -81,16 +83,16 @@ func TestALiarsLeapsAreBounded(t *testing.T) {
 	require.Less(t, len(l.machine.Snapshot()), size+200)
 	require.EqualValues(t, leaps*(MaxLeap-keptGaps)-MaxLeap, l.collect(1).Dropped)
 
-	l.apply(startOf("news", "second"))
+	l.apply(newStart("news", "second"))
 	require.Equal(t, ErrFenced, l.apply(leapTo(l.machine.View("news").Next() + 1000)).Results[0].Refusal)
 }
 
 func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 	l := newLeader()
 	leap := func(channel string, p proof.Position) {
-		start := startOf(channel, "first")
-		start.Announce = AnnounceAll
-		l.apply(start, Command{Op: OpLeap, Channel: channel, Broadcast: 1, Position: p})
+		start := newStart(channel, "first")
+		start.GetStart().Announce = uint32(AnnounceAll)
+		l.apply(start, newLeap(channel, 1, p))
 	}
 	for i := range 2 * MaxCollected {
 		leap(fmt.Sprint("liar", i), MaxLeap)
@@ -99,7 +101,7 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 	leap("outage", keptGaps+lost)
 	leap("news", 0)
 	gap := l.openOf("news", 1, 0, "source", 1, 0)
-	gap.Op = OpDecide
+	gap = as("gap", gap)
 	l.apply(gap)
 
 	told := map[string]int{}
@@ -126,7 +128,7 @@ func TestAListingFromJustBeforeALongOutageStaysInThePlaylistAfterIt(t *testing.T
 	keeps := func(next proof.Position) bool {
 		l := onAirWithNotices(t)
 		second := l.openOf("news", 1, 2, "second", 1, 0)
-		second.Op, second.Listing, second.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
+		second = decideOf(second, listingBy("gateway-1"), l.machine.Now()+30_000)
 		require.False(t, l.apply(l.openOf("news", 1, 1, "first", 1, 0), second).Results[1].Entry.Gap())
 		require.EqualValues(t, 1, l.machine.View("news").Next(), "it waits behind the first")
 		l.elect(int64(next)*2000, 0)

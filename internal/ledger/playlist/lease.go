@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -40,73 +41,52 @@ func (s *slot) dueIn(now Time) time.Duration {
 func (s *slot) nominal() time.Duration { return time.Duration(s.entry.DurationMs) * time.Millisecond }
 
 // behind returns the holder that a Lease or an Open must wait for, or 0.
-func (ch *channel) behind(cmd *Command) uint64 {
-	s := ch.slot(cmd.Position)
-	if s == nil || s.holder == cmd.Ingested.Clock || s.holder == cmd.Displaces || cmd.Op == OpDecide {
+func (ch *channel) behind(seg *segment) uint64 {
+	s := ch.slot(seg.Position)
+	if s == nil || s.holder == seg.Ingested.Clock || s.holder == seg.Displaces {
 		return 0
 	}
 	return s.holder
 }
 
-// take runs a Lease, an Open or a Decide.
-func (ch *channel) take(now Time, hour uint32, cmd Command) (r Result) {
-	holder := ch.behind(&cmd)
-	if !cmd.released {
-		cmd.waits = holder != 0
-	}
-	if cmd.Op == OpLease {
-		r = ch.lease(now, &cmd)
-	} else {
-		r = ch.segment(now, hour, &cmd)
-	}
-	if cmd.waits && r.Refusal == 0 && r.Entry == nil {
-		r.Behind = holder
-		if s := ch.slot(cmd.Position); s != nil {
-			r.DueIn = s.dueIn(now)
-		}
+// keepWaiting adds that holder to a result that has not settled the command.
+func (ch *channel) keepWaiting(now Time, seg *segment, holder uint64, r Result) Result {
+	if holder != 0 && r.Refusal == 0 && r.Entry == nil {
+		r.Behind, r.At, r.DueIn = holder, seg.Position, ch.slot(seg.Position).dueIn(now)
 	}
 	return r
 }
 
-// hold makes a command's gateway the holder, if there is none or the command takes over.
-func (s *slot) hold(cmd *Command) {
-	switch gateway := cmd.Ingested.Clock; {
-	case s.outdates(cmd):
+// hold makes a gateway the holder, if there is none or it may take over. It reports whether it took over.
+func (s *slot) hold(gateway uint64, mayTakeOver bool) bool {
+	switch {
 	case s.holder == 0:
 		s.holder = gateway
-	case s.holder != gateway && cmd.Op != OpDecide && !cmd.waits:
+	case s.holder != gateway && mayTakeOver:
 		s.holder, s.contested = gateway, true
-		s.exposed = s.exposed || cmd.released || cmd.Op == OpOpen && !cmd.Sole
+		return true
 	}
-	if s.holder == cmd.Ingested.Clock {
-		s.sentMs = max(s.sentMs, cmd.sentMs)
-	}
-}
-
-// outdates reports whether a released command would take over for a request that its publisher made before the holder's.
-// It lay in a slow gateway while the publisher went elsewhere, and would buy the segment again.
-func (s *slot) outdates(cmd *Command) bool {
-	return s.holder != cmd.Ingested.Clock && !cmd.waits && cmd.sentMs != 0 && cmd.sentMs < s.sentMs
+	return false
 }
 
 // accepts reports whether a Decide may stand. Once two gateways have worked on a position,
 // the check of one may have rejected the very bytes that the other did not sample. And while one has nothing, the other may have outputs.
-func (s *slot) accepts(cmd *Command) bool {
+func (s *slot) accepts(gateway uint64, cmd *pb.Decide) bool {
 	if s.contested {
-		sole := cmd.Sole && !s.exposed && s.holder == cmd.Ingested.Clock
-		return (cmd.Checked || sole) && !cmd.Listing.Gap()
+		sole := cmd.Sole && !s.exposed && s.holder == gateway
+		return (cmd.Checked || sole) && len(cmd.Listing.GetRenditions()) > 0
 	}
-	return cmd.Checked || s.holder == cmd.Ingested.Clock
+	return cmd.Checked || s.holder == gateway
 }
 
 // severalGateways stands in for the clock of a disputer, once there are two.
 const severalGateways = math.MaxUint64
 
-func (ch *channel) dispute(cmd *Command) Result {
-	if cmd.Upload.Sum != 0 {
-		ch.addDoubt(doubt{cmd.firstUpload(), cmd.Upload.Number, cmd.Broadcast, true})
+func (ch *channel) dispute(seg *segment, earlierUploads uint8) Result {
+	if seg.Upload.Sum != 0 {
+		ch.addDoubt(doubt{seg.firstUpload(earlierUploads), seg.Upload.Number, seg.Broadcast, true})
 	}
-	switch s, gateway := ch.slot(cmd.Position), cmd.Ingested.Clock; {
+	switch s, gateway := ch.slot(seg.Position), seg.Ingested.Clock; {
 	case s == nil, s.disputer == gateway:
 	case s.disputer == 0:
 		s.disputer = gateway
@@ -116,57 +96,53 @@ func (ch *channel) dispute(cmd *Command) Result {
 	return Result{}
 }
 
-// needsReferees reports whether a listing may have bytes that failed a check elsewhere. Two colluders could have passed them here.
-func (s *slot) needsReferees(cmd *Command) bool {
-	return s.disputer != 0 && s.disputer != cmd.Ingested.Clock && !cmd.Refereed
+// disputedElsewhere reports whether a listing may have bytes that failed a check elsewhere. Two colluders could have passed them here.
+func (s *slot) disputedElsewhere(gateway uint64) bool {
+	return s.disputer != 0 && s.disputer != gateway
 }
 
-func (ch *channel) lease(now Time, cmd *Command) Result {
-	if cmd.Broadcast != ch.broadcast.Number {
+func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
+	if seg.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
 	}
-	if refusal := ch.checkPosition(cmd.Position); refusal != 0 {
+	if refusal := ch.checkPosition(seg.Position); refusal != 0 {
 		return Result{Refusal: refusal}
 	}
-	if _, decided := ch.lookUp(cmd.Position); decided != nil || cmd.waits {
+	if _, decided := ch.lookUp(seg.Position); decided != nil || waits {
 		return Result{Entry: decided}
 	}
-	i := ch.reach(cmd.Position)
+	i := ch.reach(seg.Position)
 	s := &ch.pending[i]
-	if s.outdates(cmd) {
-		return Result{Refusal: ErrTakenOver}
-	}
-	s.hold(cmd)
+	s.hold(seg.Ingested.Clock, true)
 	if !s.opened() {
 		// A resend can bring the expiry forward, but never put it back. Another segment starts afresh.
-		if s.lease.header != cmd.Source {
-			s.lease = lease{cmd.Source, cmd.Broadcast, never}
-			s.ingested, s.entry.DurationMs = cmd.Ingested, cmd.DurationMs
+		if s.lease.header != seg.Source {
+			s.lease = lease{seg.Source, seg.Broadcast, never}
+			s.ingested, s.entry.DurationMs = seg.Ingested, seg.DurationMs
 		}
-		s.lease.expires = min(s.lease.expires, deadlineAt(now, s.nominal(), int64(cmd.AgeMs)))
+		s.lease.expires = min(s.lease.expires, deadlineAt(now, s.nominal(), int64(seg.AgeMs)))
 	}
 	if s.expires() > now {
 		return Result{Reopened: s.opened() || s.contested, DueIn: s.dueIn(now)}
 	}
-	ch.gap(now, i)
-	return Result{Entry: new(s.entry)}
+	return ch.giveUp(now, s)
 }
 
 // note starts the deadline of a position that a gateway has refused, so that it becomes a gap on time if no other takes it.
-func (ch *channel) note(now Time, cmd *Command) Result {
-	if cmd.Broadcast != ch.broadcast.Number {
+func (ch *channel) note(now Time, seg *segment) Result {
+	if seg.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
 	}
-	if refusal := ch.checkPosition(cmd.Position); refusal != 0 || cmd.Position < ch.shown.next() {
+	if refusal := ch.checkPosition(seg.Position); refusal != 0 || seg.Position < ch.shown.next() {
 		return Result{Refusal: refusal}
 	}
-	s := &ch.pending[ch.reach(cmd.Position)]
+	s := &ch.pending[ch.reach(seg.Position)]
 	if !s.decided && !s.opened() && !s.leased() {
-		s.lease = lease{cmd.Source, cmd.Broadcast, never}
+		s.lease = lease{seg.Source, seg.Broadcast, never}
 	}
-	expires := deadlineAt(now, time.Duration(cmd.DurationMs)*time.Millisecond, int64(cmd.AgeMs))
-	if !s.decided && s.lease.header == cmd.Source && expires < s.lease.expires {
-		s.lease.expires, s.ingested, s.entry.DurationMs = expires, cmd.Ingested, cmd.DurationMs
+	expires := deadlineAt(now, time.Duration(seg.DurationMs)*time.Millisecond, int64(seg.AgeMs))
+	if !s.decided && s.lease.header == seg.Source && expires < s.lease.expires {
+		s.lease.expires, s.ingested, s.entry.DurationMs = expires, seg.Ingested, seg.DurationMs
 	}
 	if ch.phase == onAir {
 		ch.heard = now
@@ -189,13 +165,11 @@ func (ch *channel) expireLeases(now Time) {
 	}
 }
 
-// endLease runs Yield and Abort. They leave alone a position that another gateway has worked on.
-func (ch *channel) endLease(now Time, cmd *Command) Result {
-	s := ch.slot(cmd.Position)
-	switch {
-	case s == nil, s.decided, s.lease.header != cmd.Source, s.holder != cmd.Ingested.Clock, s.contested:
-	case cmd.Op == OpAbort, s.lease.broadcast != ch.broadcast.Number:
-		ch.gap(now, int(cmd.Position-ch.shown.next()))
+// abort runs Abort. It leaves alone a position that another gateway has worked on.
+func (ch *channel) abort(now Time, seg *segment) Result {
+	s := ch.slot(seg.Position)
+	if s != nil && s.lease.header == seg.Source && s.holder == seg.Ingested.Clock && !s.contested {
+		ch.giveUp(now, s)
 	}
 	return Result{}
 }
@@ -203,7 +177,7 @@ func (ch *channel) endLease(now Time, cmd *Command) Result {
 // release leaves a position as if it had never been leased.
 func (ch *channel) release(s *slot) {
 	s.lease, s.ingested, s.entry.DurationMs = lease{}, Reading{}, skippedDurationMs
-	s.holder, s.sentMs, s.disputer = 0, 0, 0
+	s.holder, s.disputer, s.old.sentMs = 0, 0, 0
 	for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
 		ch.pending = ch.pending[:n-1]
 	}

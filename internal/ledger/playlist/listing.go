@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A Rendition is one output of a listed segment.
@@ -56,37 +55,4 @@ func (l *Listing) Lacks(ladder []proof.Profile) bool {
 	return slices.ContainsFunc(ladder, func(rung proof.Profile) bool {
 		return rung.Transcoded() && !slices.ContainsFunc(l.Renditions, func(r Rendition) bool { return r.Name == rung.Name })
 	})
-}
-
-// Fields implements canon.Value.
-func (l *Listing) Fields(c *canon.Codec) {
-	l.fieldsV1(c)
-	l.details(c)
-}
-
-// details are the fields that log 3 and snapshot 2 added.
-func (l *Listing) details(c *canon.Codec) {
-	canon.U64(c, &l.Time)
-	canon.U8(c, &l.Captions)
-	for i := range l.Renditions {
-		canon.U16(c, &l.Renditions[i].FrameRate)
-		canon.U8(c, &l.Renditions[i].Flags)
-	}
-}
-
-func (l *Listing) fieldsV1(c *canon.Codec) {
-	canon.List(c, &l.Renditions, proof.MaxRenditions)
-	l.Proof.Fields(c)
-	c.String(&l.Holders[0])
-	c.String(&l.Holders[1])
-}
-
-// Fields implements canon.Value. The listing encodes the rest.
-func (r *Rendition) Fields(c *canon.Codec) {
-	c.String(&r.Name)
-	r.Hash.Fields(c)
-	canon.U32(c, &r.Bytes)
-	canon.U16(c, &r.Width)
-	canon.U16(c, &r.Height)
-	c.String(&r.Codecs)
 }

@@ -3,29 +3,28 @@ package playlist
 import (
 	"container/heap"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A Machine is the state of one playlist group. It is not safe for concurrent use.
 type Machine struct {
+	// version is that of the newest batch that was applied.
+	version    uint32
 	now        Time
 	epoch      uint64
 	epochBegan Time
 	channels   map[string]*channel
 	timerHeap  timerHeap
 	outbox     outbox
-	// batch describes the last that was applied. Only its date is a part of the state.
-	batch struct {
-		date     uint64
-		beforeV5 bool
-	}
+	// date is that of the last batch, in Unix ms.
+	date uint64
 }
 
 // NewMachine returns a group with no channels, at time zero.
-func NewMachine() *Machine { return &Machine{channels: map[string]*channel{}} }
+func NewMachine() *Machine { return &Machine{version: version5, channels: map[string]*channel{}} }
 
-// An Outcome is what applying a Batch did.
+// An Outcome is what applying a batch did.
 type Outcome struct {
 	// Void says that the batch was not of the current epoch, and did nothing.
 	Void bool
@@ -55,39 +54,46 @@ func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Posi
 	if !ch.hasBroadcast() {
 		return nil, next
 	}
-	const typicalBytes = 512
-	return canon.Append(make([]byte, 0, typicalBytes), &delta{&ch.shown, next}), ch.shown.next()
+	return ch.shown.change(next), ch.shown.next()
 }
 
 // Apply advances the clock, settles what fell due, and then runs the commands in order.
-func (m *Machine) Apply(b *Batch) Outcome {
+func (m *Machine) Apply(b *pb.Batch) Outcome {
+	if m.version < version6 {
+		m.upgradeTo6()
+	}
+	m.version = max(m.version, b.Version)
+	out := m.tick(b)
+	if out.Void {
+		return out
+	}
+	out.Results = make([]Result, len(b.Commands))
+	for i, cmd := range b.Commands {
+		out.Results[i] = m.run(cmd, b.Hour, &out)
+	}
+	return out
+}
+
+// tick applies all of a batch but its commands.
+func (m *Machine) tick(b *pb.Batch) (out Outcome) {
 	if b.Begins {
 		m.beginEpoch(b)
 	} else if b.Epoch != m.epoch {
 		return Outcome{Void: true}
 	}
-	m.now = max(m.now, m.epochBegan+b.Elapsed)
-	m.batch.date, m.batch.beforeV5 = b.Date, b.beforeV5
-
-	out := Outcome{Results: make([]Result, len(b.Commands))}
+	m.now, m.date = max(m.now, m.epochBegan+Time(b.Elapsed)), b.UnixMs
 	for len(m.timerHeap) > 0 && m.timerHeap[0].due <= m.now {
 		m.settle(m.timerHeap[0], &out)
-	}
-	for i := range b.Commands {
-		out.Results[i] = m.run(&b.Commands[i], b.Hour, &out)
 	}
 	return out
 }
 
-func (m *Machine) beginEpoch(b *Batch) {
+func (m *Machine) beginEpoch(b *pb.Batch) {
 	m.epoch, m.epochBegan = b.Epoch, m.now
-	if !b.beforeV5 {
-		m.levelRevisions()
-	}
 	// A wall clock may be wrong, so this only ever brings a gap forward, and only where no reading tells the age.
 	var outage Time
-	if m.batch.date != 0 && b.Date > m.batch.date {
-		outage = Time(b.Date - m.batch.date)
+	if m.date != 0 && b.UnixMs > m.date {
+		outage = Time(b.UnixMs - m.date)
 	}
 	clocks := make(map[uint64]int64, len(b.Readings))
 	for _, r := range b.Readings {
@@ -103,77 +109,95 @@ func (m *Machine) beginEpoch(b *Batch) {
 	heap.Init(&m.timerHeap)
 }
 
-func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
-	if !cmd.Valid() {
+func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
+	if !Valid(cmd) {
 		return Result{Refusal: ErrInvalid}
 	}
-	switch {
-	case cmd.Op == OpCollect && cmd.beforeV5:
-		m.outbox.collectV4(m.now, cmd)
-		return Result{}
-	case cmd.Op == OpCollect:
-		return m.outbox.collect(m.now, cmd.Ingested.Clock, cmd.Round, out)
-	case cmd.Op == OpAnnounce:
+	switch op := cmd.Op.(type) {
+	case *pb.Command_Collect:
+		r = m.outbox.collect(m.now, cmd.Clock, convert(op.Collect.Answers, answerOf), out)
+	case *pb.Command_Announce:
 		m.announceAll(out)
-		return Result{}
-	case cmd.Op == OpForget:
-		m.forget(cmd.Channel, cmd.Bar.Ends)
-		return Result{}
-	case cmd.Op == OpReport:
-		m.report(cmd.Channel, cmd.Report)
-		return Result{}
-	case cmd.Op == OpTold:
-		m.catchUp(cmd, out)
-		return Result{}
-	}
-	ch := m.channels[cmd.Channel]
-	if !ch.hasBroadcast() && cmd.Op != OpStart && cmd.Op != OpBar && cmd.Op != OpAttribute {
-		return Result{Refusal: ErrUnknownChannel}
-	}
-	if ch == nil {
-		if len(m.channels) >= MaxChannels {
-			return Result{Refusal: ErrInvalid}
-		}
-		ch = &channel{name: cmd.Channel, lifetime: firstLifetime}
-		if m.channels[cmd.Channel] = ch; !cmd.beforeV5 {
-			ch.shown.revision = firstRevision
-		}
-	}
-	defer m.settle(ch, out)
-	if !cmd.beforeV5 {
-		ch.adoptListed()
-		ch.announcesGaps = ch.announcesGaps || ch.announced != announcedOver // A broadcast may outlast an upgrade.
-	}
-	switch cmd.Op {
-	case OpStart:
-		return m.start(ch, cmd)
-	case OpEnd:
-		return m.end(ch, cmd)
-	case OpSkip:
-		return ch.skip(m.now, cmd)
-	case OpLeap:
-		return m.leap(ch, cmd, out)
-	case OpUploaded:
-		return ch.noteWhole(cmd)
-	case OpRecall:
-		return Result{}
-	case OpAttribute:
-		return ch.inquire(m.now, cmd)
-	case OpFinish:
-		return m.finish(ch, cmd)
-	case OpNote:
-		defer ch.notePosition(cmd)
-		return ch.note(m.now, cmd)
-	case OpBar:
-		return m.bar(ch, cmd.Bar)
-	case OpDispute:
-		return ch.dispute(cmd)
-	case OpYield, OpAbort:
-		return ch.endLease(m.now, cmd)
+	case *pb.Command_Forget:
+		m.forget(cmd.Channel, op.Forget.Ends)
+	case *pb.Command_Report:
+		m.report(cmd.Channel, reportOf(op.Report))
+	case *pb.Command_Told:
+		m.catchUp(toldOf(cmd.Channel, op.Told.Broadcast, Turn(op.Told.Turn), op.Told.Times), out)
 	default:
-		defer ch.notePosition(cmd)
-		return ch.take(m.now, hour, *cmd)
+		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetAttribute() != nil
+		ch, refusal := m.channel(cmd.Channel, mayBeNew)
+		if refusal != 0 {
+			return Result{Refusal: refusal}
+		}
+		ch.followAnnouncement()
+		r = m.runOn(ch, cmd, hour, out)
+		m.settle(ch, out)
 	}
+	return r
+}
+
+// channel returns the one that a command names. Only some commands may be the first about a channel.
+func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
+	ch := m.channels[name]
+	switch {
+	case !ch.hasBroadcast() && !mayBeNew:
+		return nil, ErrUnknownChannel
+	case ch == nil && len(m.channels) >= MaxChannels:
+		return nil, ErrInvalid
+	case ch == nil:
+		ch = &channel{name: name, lifetime: firstLifetime}
+		ch.shown.revision, m.channels[name] = firstRevision, ch
+	}
+	return ch, 0
+}
+
+// runOn runs a command about one channel.
+func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome) Result {
+	from := originOf(cmd)
+	if about := SegmentOf(cmd); about != nil {
+		return ch.runOnSegment(m.now, hour, cmd, segmentOf(from, about))
+	}
+	switch op := cmd.Op.(type) {
+	case *pb.Command_Start:
+		return m.start(ch, startOf(from, op.Start))
+	case *pb.Command_End:
+		return m.end(ch, op.End)
+	case *pb.Command_Skip:
+		return ch.skip(m.now, op.Skip)
+	case *pb.Command_Leap:
+		return m.leap(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
+	case *pb.Command_Bar:
+		return m.bar(ch, barOf(op.Bar))
+	case *pb.Command_Uploaded:
+		return ch.noteWhole(op.Uploaded.Broadcast, uploadOf(op.Uploaded.Upload), op.Uploaded.Hash, op.Uploaded.Segments)
+	case *pb.Command_Attribute:
+		return ch.inquire(m.now, from, new(fileOf(op.Attribute.File)), op.Attribute.Closing)
+	case *pb.Command_Finish:
+		return m.finish(ch, uploadOf(op.Finish.Last))
+	}
+	return Result{Refusal: ErrInvalid}
+}
+
+func (ch *channel) runOnSegment(now Time, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
+	switch op := cmd.Op.(type) {
+	case *pb.Command_Dispute:
+		return ch.dispute(seg, uint8(op.Dispute.EarlierUploads))
+	case *pb.Command_Abort:
+		return ch.abort(now, seg)
+	case *pb.Command_Note:
+		r = ch.note(now, seg)
+	case *pb.Command_Decide:
+		r = ch.decide(now, hour, seg, op.Decide)
+	case *pb.Command_Lease:
+		holder := ch.behind(seg)
+		r = ch.keepWaiting(now, seg, holder, ch.lease(now, seg, holder != 0))
+	case *pb.Command_Open:
+		holder := ch.behind(seg)
+		r = ch.keepWaiting(now, seg, holder, ch.open(now, seg, holder != 0, op.Open.Sole))
+	}
+	ch.notePosition(seg)
+	return r
 }
 
 // hasBroadcast is false for a channel that is unknown, or has only a bar or uploaders.

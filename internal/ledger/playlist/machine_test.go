@@ -7,14 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // list decides one more segment of a channel's first broadcast.
 func (l *leader) list(channel string, hold Time) Outcome {
 	cmd := l.openOf(channel, 1, l.machine.channels[channel].shown.next(), "source", 1, 400)
-	cmd.Op, cmd.Listing, cmd.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+hold
+	cmd = decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+hold)
 	return l.apply(cmd)
 }
 
@@ -22,7 +22,7 @@ func (l *leader) list(channel string, hold Time) Outcome {
 func steady(channels int) *leader {
 	l := newLeader()
 	for i := range channels {
-		l.apply(startOf(fmt.Sprint("channel-", i), "nonce"))
+		l.apply(newStart(fmt.Sprint("channel-", i), "nonce"))
 	}
 	for range 30 {
 		for i := range channels {
@@ -48,11 +48,11 @@ func TestASteadyChannelChangesOncePerSegment(t *testing.T) {
 func TestTheShortestWindowKeepsSixSeconds(t *testing.T) {
 	for _, ms := range []uint32{1500, 1700, 1967, 2000, 2400} {
 		l := newLeader()
-		l.apply(startOf("c", "nonce"))
+		l.apply(newStart("c", "nonce"))
 		for range 20 {
 			cmd := l.openOf("c", 1, l.machine.View("c").Next(), "source", 1, 400)
-			cmd.Op, cmd.Listing, cmd.Until, cmd.DurationMs = OpDecide, listingBy("gateway-1"), l.machine.Now()+8000, ms
-			l.apply(cmd)
+			SegmentOf(cmd).DurationMs = ms
+			l.apply(decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+8000))
 			if v := l.machine.View("c"); v.First > 0 {
 				require.GreaterOrEqual(t, len(v.Entries)*int(ms), 6000, "segments of %d ms", ms)
 			}
@@ -64,7 +64,7 @@ func TestTheShortestWindowKeepsSixSeconds(t *testing.T) {
 
 func TestAPlaylistIsBoundedHoweverLongItsBytesAreHeld(t *testing.T) {
 	l := newLeader()
-	l.apply(startOf("c", "nonce"))
+	l.apply(newStart("c", "nonce"))
 	for range 2*MaxEntries + 10 {
 		l.list("c", 1<<62)
 	}
@@ -78,19 +78,23 @@ func TestAPlaylistIsBoundedHoweverLongItsBytesAreHeld(t *testing.T) {
 func TestCommandsOverTheLimitsAreRefused(t *testing.T) {
 	l := steady(1)
 	long := strings.Repeat("x", MaxNameBytes+1)
-	for name, spoil := range map[string]func(*Command){
-		"no operation": func(c *Command) { c.Op = 0 },
-		"no channel":   func(c *Command) { c.Channel = "" },
-		"long channel": func(c *Command) { c.Channel = long },
-		"long holder":  func(c *Command) { c.Listing.Holders[1] = long },
-		"long codecs":  func(c *Command) { c.Listing.Renditions = []Rendition{{Codecs: long}} },
-		"no source":    func(c *Command) { c.Source = proof.Hash{} },
-		"no duration":  func(c *Command) { c.DurationMs = 0 },
-		"too long":     func(c *Command) { c.DurationMs = proof.MaxDurationMs + 1 },
-		"no ladder":    func(c *Command) { c.Op = OpStart },
+	for name, spoil := range map[string]func(*pb.Command){
+		"no operation":    func(c *pb.Command) { c.Op = nil },
+		"no channel":      func(c *pb.Command) { c.Channel = "" },
+		"long channel":    func(c *pb.Command) { c.Channel = long },
+		"long holder":     func(c *pb.Command) { c.GetDecide().Listing.SecondHolder = long },
+		"long codecs":     func(c *pb.Command) { c.GetDecide().Listing.Renditions = []*pb.Rendition{{Codecs: long}} },
+		"many renditions": func(c *pb.Command) { c.GetDecide().Listing.Renditions = make([]*pb.Rendition, proof.MaxRenditions+1) },
+		"no segment":      func(c *pb.Command) { c.GetDecide().Segment = nil },
+		"no source":       func(c *pb.Command) { clear(SegmentOf(c).Digest) },
+		"short source":    func(c *pb.Command) { SegmentOf(c).Digest = []byte{1} },
+		"no duration":     func(c *pb.Command) { SegmentOf(c).DurationMs = 0 },
+		"too long":        func(c *pb.Command) { SegmentOf(c).DurationMs = proof.MaxDurationMs + 1 },
+		"no ladder":       func(c *pb.Command) { c.Op = newStart("", "").Op; c.GetStart().Ladder = nil },
+		"no nonce":        func(c *pb.Command) { c.Op = newStart("", "").Op; c.GetStart().Nonce = nil },
 	} {
-		cmd := l.openOf("channel-0", 1, 30, "source", 1, 0)
-		spoil(&cmd)
+		cmd := decideOf(l.openOf("channel-0", 1, 30, "source", 1, 0), listingBy("gateway-1"), l.machine.Now()+30_000)
+		spoil(cmd)
 		require.Equal(t, ErrInvalid, l.apply(cmd).Results[0].Refusal, name)
 	}
 }
@@ -113,14 +117,14 @@ func TestABadSnapshotChangesNothing(t *testing.T) {
 	m := steady(2).machine
 	good := m.Snapshot()
 	require.ErrorContains(t, m.Restore(nil), "version")
-	require.ErrorContains(t, m.Restore(append([]byte{snapshotVersion + 1}, good[1:]...)), "version")
+	require.ErrorContains(t, m.Restore(append([]byte{protobufSnapshot + 1}, good[1:]...)), "version")
 	require.ErrorContains(t, m.Restore(good[:len(good)-1]), "damaged")
 	require.Equal(t, good, m.Snapshot())
 }
 
 func FuzzRestoreAndApply(f *testing.F) {
 	l := newLeader()
-	l.apply(startOf("c", "nonce"))
+	l.apply(newStart("c", "nonce"))
 	l.list("c", 30_000)
 	l.apply(l.openOf("c", 1, 3, "source", 1, 0))
 	l.play(f, strings.Fields("lease 1 5 header"))
@@ -131,13 +135,13 @@ func FuzzRestoreAndApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, snapshot, entry []byte) {
 		m := NewMachine()
-		var b Batch
-		if m.Restore(snapshot) == nil && canon.Unmarshal(entry, &b) == nil {
-			if snapshot[0] == snapshotVersion {
-				require.Equal(t, snapshot, m.Snapshot())
-			}
-			m.Apply(&b)
+		if m.Restore(snapshot) != nil {
+			return
 		}
+		again := NewMachine()
+		require.NoError(t, again.Restore(m.Snapshot()))
+		require.Equal(t, m.Snapshot(), again.Snapshot())
+		_, _ = m.ApplyEntry(entry) // It may be refused, but must not panic.
 	})
 }
 
@@ -150,13 +154,11 @@ func BenchmarkSegment(b *testing.B) {
 		b.StopTimer()
 		name := fmt.Sprint("channel-", i%channels)
 		open := l.openOf(name, 1, l.machine.channels[name].shown.next(), "source", 1, 0)
-		decide := open
-		decide.Op, decide.Listing, decide.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
-		elapsed := Time(l.real-l.began) + Time(i*2000/channels)
-		entry := canon.Marshal(&Batch{Epoch: l.epoch, Elapsed: elapsed, Hour: 1, Commands: []Command{open, decide}})
+		decide := decideOf(open, listingBy("gateway-1"), l.machine.Now()+30_000)
+		elapsed := uint64(l.real-l.began) + uint64(i*2000/channels)
+		entry := Encode(&pb.Batch{Epoch: l.epoch, Elapsed: elapsed, Hour: 1, Commands: []*pb.Command{open, decide}})
 		b.StartTimer()
-		var batch Batch
-		if canon.Unmarshal(entry, &batch) != nil || l.machine.Apply(&batch).Results[1].Entry.Gap() {
+		if out, err := l.machine.ApplyEntry(entry); err != nil || out.Results[1].Entry.Gap() {
 			b.Fatal("the segment was not listed")
 		}
 	}
@@ -164,7 +166,7 @@ func BenchmarkSegment(b *testing.B) {
 
 func BenchmarkTickWithNothingDue(b *testing.B) {
 	l := steady(1500)
-	tick := Batch{Epoch: l.epoch}
+	tick := pb.Batch{Epoch: l.epoch}
 	for b.Loop() {
 		l.machine.Apply(&tick)
 	}
@@ -190,8 +192,8 @@ func BenchmarkSnapshot(b *testing.B) {
 func TestASessionStartsOneBroadcast(t *testing.T) {
 	l := newLeader()
 	start := func(nonce string, session uint64) Result {
-		cmd := startOf("c", nonce)
-		cmd.Session = session
+		cmd := newStart("c", nonce)
+		cmd.GetStart().Session = session
 		return l.apply(cmd).Results[0]
 	}
 	first := start("first", 1)

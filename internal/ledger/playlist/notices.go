@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // This file says when a group makes a notice. Only the group knows of every start, end and gap.
@@ -63,24 +63,6 @@ type Notice struct {
 	Refusals uint8
 }
 
-// Fields implements canon.Value.
-func (n *Notice) Fields(c *canon.Codec) {
-	n.fieldsV3(c)
-	canon.U64(c, &n.Date)
-	canon.U64(c, &n.Position)
-	c.String(&n.Operator)
-	canon.U8(c, &n.Refusals)
-}
-
-func (n *Notice) fieldsV3(c *canon.Codec) {
-	canon.U64(c, &n.Number)
-	c.String(&n.Subject)
-	canon.U64(c, &n.Broadcast)
-	canon.U8(c, &n.Turn)
-	canon.U32(c, &n.Times)
-	canon.U64(c, &n.At)
-}
-
 // events is how many a notice that waits stands for.
 func (n *Notice) events() uint64 {
 	if n.Turn == Gapped {
@@ -96,15 +78,8 @@ type Report struct {
 	Operator string
 }
 
-// Fields implements canon.Value.
-func (r *Report) Fields(c *canon.Codec) {
-	canon.U8(c, &r.Turn)
-	canon.U32(c, &r.Times)
-	c.String(&r.Operator)
-}
-
 func (r *Report) valid() bool {
-	return r != nil && (r.Turn == FundsLow || r.Turn == FundsEmpty || r.Turn == Convicted) && len(r.Operator) <= MaxNameBytes
+	return (r.Turn == FundsLow || r.Turn == FundsEmpty || r.Turn == Convicted) && short(r.Operator)
 }
 
 // announced is what the notices so far say of a channel's newest broadcast.
@@ -128,10 +103,15 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
 
 func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
 
-func (m *Machine) start(ch *channel, cmd *Command) Result {
+func (m *Machine) start(ch *channel, cmd *start) Result {
+	return m.announceStart(ch, cmd, ch.start)
+}
+
+// announceStart runs a Start by some rule, and makes the notices that follow if it begins a broadcast.
+func (m *Machine) announceStart(ch *channel, cmd *start, run func(Time, *start) Result) Result {
 	last := ch.broadcast
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
-	result := ch.start(m.now, cmd)
+	result := run(m.now, cmd)
 	if ch.broadcast.Number == last.Number {
 		return result
 	}
@@ -139,7 +119,7 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 		m.announce(ch, last.Number, Replaced)
 	}
 	m.putOff(ch, last, ch.announced, ch.broadcast.Next)
-	ch.announcesGaps = cmd.Announce != AnnounceNothing && !cmd.beforeV5
+	ch.announcesGaps = cmd.Announce != AnnounceNothing
 	switch ch.resumes = 0; {
 	case cmd.Announce == AnnounceNothing:
 		ch.announced = announcedOver
@@ -151,6 +131,11 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 		ch.announced = unlisted
 	}
 	return result
+}
+
+// followAnnouncement has the gaps of a broadcast announced if its start was, as it may have been before an upgrade or a restore.
+func (ch *channel) followAnnouncement() {
+	ch.announcesGaps = ch.announcesGaps || ch.announced != announcedOver
 }
 
 // announceAll runs Announce. A broadcast can outlast the gateway that started it, and its lack of a webhook.
@@ -168,7 +153,7 @@ func (m *Machine) announceAll(out *Outcome) {
 	}
 }
 
-func (m *Machine) end(ch *channel, cmd *Command) Result {
+func (m *Machine) end(ch *channel, cmd *pb.End) Result {
 	result := ch.end(m.now, cmd)
 	if result.Refusal != 0 {
 		return result
@@ -199,7 +184,7 @@ func (ch *channel) hasListed() bool {
 
 func (m *Machine) noteFirstListing(ch *channel) {
 	// Whoever has heard of a replacement waits for the end of its successor, so that is announced whether or not it lists anything.
-	if atOnce := ch.announced == unlistedSuccessor && !m.batch.beforeV5; !atOnce && (ch.announced < unlisted || !ch.hasListed()) {
+	if atOnce := ch.announced == unlistedSuccessor && m.version >= version5; !atOnce && (ch.announced < unlisted || !ch.hasListed()) {
 		return
 	}
 	turn := Started

@@ -8,12 +8,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func (l *leader) startAnnounced(nonce string) {
-	cmd := startOf("news", nonce)
-	cmd.Announce = announceEnds
+	cmd := newStart("news", nonce)
+	cmd.GetStart().Announce = uint32(announceEnds)
 	l.apply(cmd, cmd)
 	l.wait(1)
 }
@@ -24,7 +25,7 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 		summary, _ := l.machine.Describe("news")
 		return summary.OnAir
 	}
-	l.apply(startOf("unannounced", "nonce"))
+	l.apply(newStart("unannounced", "nonce"))
 	l.startAnnounced("first")
 	l.wait(OffAir.Milliseconds() - 2)
 	require.True(t, onAir())
@@ -34,11 +35,12 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 	l.list("news", 30_000)
 	require.True(t, onAir())
 	l.startAnnounced("second")
-	stop := Command{Op: OpEnd, Channel: "news", Broadcast: 2, Stopped: true}
+	stop := newEnd("news", 2, 0)
+	stop.GetEnd().Stopped = true
 	l.apply(stop, stop)
 	require.False(t, onAir())
 	l.startAnnounced("third")
-	l.apply(stop, Command{Op: OpEnd, Channel: "news", Broadcast: 3})
+	l.apply(stop, newEnd("news", 3, 0))
 	l.wait(2 * Silence.Milliseconds())
 	l.restart(t)
 
@@ -56,17 +58,17 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	var broadcast uint64
 	start := func() {
 		broadcast++
-		cmd := startOf("news", fmt.Sprint(broadcast))
-		cmd.Announce = AnnounceAll
+		cmd := newStart("news", fmt.Sprint(broadcast))
+		cmd.GetStart().Announce = uint32(AnnounceAll)
 		l.apply(cmd, cmd)
 	}
 	decide := func(listing Listing) {
 		cmd := l.openOf("news", broadcast, l.machine.channels["news"].shown.next(), fmt.Sprint("source", broadcast), 1, 400)
-		cmd.Op, cmd.Listing, cmd.Until = OpDecide, listing, l.machine.Now()+30_000
+		cmd = decideOf(cmd, listing, l.machine.Now()+30_000)
 		require.Zero(t, l.apply(cmd).Results[0].Refusal)
 	}
 	end := func(next proof.Position) {
-		l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: broadcast, Position: next})
+		l.apply(newEnd("news", broadcast, next))
 	}
 
 	start() // Its only segment is refused.
@@ -119,14 +121,14 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 				l.wait(OffAir.Milliseconds())
 				continue
 			case 'l':
-				cmd.Op, cmd.Listing, cmd.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
+				cmd = decideOf(cmd, listingBy("gateway-1"), l.machine.Now()+30_000)
 			case 'g':
-				cmd.Op = OpDecide
+				cmd = as("gap", cmd)
 			case 'e':
-				cmd.Op, cmd.Position = OpEnd, cmd.Position+1
+				cmd = newEnd("news", broadcast, proof.Position(broadcast))
 			default:
-				cmd = startOf("news", step)
-				cmd.Announce = AnnounceAll
+				cmd = newStart("news", step)
+				cmd.GetStart().Announce = uint32(AnnounceAll)
 			}
 			require.Zero(t, l.apply(cmd).Results[0].Refusal, steps)
 			l.restart(t)
@@ -141,12 +143,12 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 }
 
 func TestABroadcastThatBeganWithoutAWebhookIsAnnouncedOnceAGatewayHasOne(t *testing.T) {
-	l, announce := newLeader(), Command{Op: OpAnnounce}
-	l.apply(startOf("over", "nonce"), Command{Op: OpEnd, Channel: "over", Broadcast: 1}, startOf("news", "nonce"))
+	l, announce := newLeader(), &pb.Command{Op: &pb.Command_Announce{}}
+	l.apply(newStart("over", "nonce"), newEnd("over", 1, 0), newStart("news", "nonce"))
 	l.list("news", 30_000)
 	l.apply(announce, announce, l.openOf("news", 1, 1, "lost", 1, 0))
 	l.wait(Deadline.Milliseconds())
-	l.apply(announce, Command{Op: OpEnd, Channel: "news", Broadcast: 1, Position: 2}, announce)
+	l.apply(announce, newEnd("news", 1, 2), announce)
 	require.Len(t, l.twin(t).deliver(gapQueue), 1)
 	var turns []Turn
 	for _, n := range l.deliver(broadcastQueue) {

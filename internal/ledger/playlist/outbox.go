@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // This file keeps notices until a gateway has delivered them, since only the group outlives gateways.
@@ -56,21 +54,9 @@ type Answer struct {
 	WaitMs uint32
 }
 
-// Fields implements canon.Value.
-func (a *Answer) Fields(c *canon.Codec) {
-	canon.U64(c, &a.Number)
-	c.Bool(&a.Taken)
-	canon.U32(c, &a.WaitMs)
-}
-
 // A Round is a gateway's word on the notices that it was last given.
 type Round struct {
 	Answers []Answer
-}
-
-// Fields implements canon.Value.
-func (r *Round) Fields(c *canon.Codec) {
-	canon.List(c, &r.Answers, MaxCollected)
 }
 
 // A letter is a notice, and where its delivery stands.
@@ -79,13 +65,6 @@ type letter struct {
 	// carrier is the clock of the gateway that had it last. That may have it again at again, and any other at free.
 	carrier     uint64
 	again, free Time
-}
-
-func (l *letter) Fields(c *canon.Codec) {
-	l.Notice.Fields(c)
-	canon.U64(c, &l.carrier)
-	canon.U64(c, &l.again)
-	canon.U64(c, &l.free)
 }
 
 func (l *letter) ready(now Time, gateway uint64) bool {
@@ -109,13 +88,6 @@ type mention struct {
 	until   Time
 }
 
-func (m *mention) Fields(c *canon.Codec) {
-	c.String(&m.subject)
-	canon.U8(c, &m.turn)
-	canon.U32(c, &m.times)
-	canon.U64(c, &m.until)
-}
-
 type outbox struct {
 	// Each is in order of number.
 	letters [queues][]letter
@@ -123,24 +95,7 @@ type outbox struct {
 	// dropped counts those that no gateway has yet been told of.
 	dropped  uint64
 	mentions []mention
-	// In logs before version 5, collector is the clock of the gateway that has the first notices, until the given time.
-	collector uint64
-	until     Time
-}
-
-func (o *outbox) Fields(c *canon.Codec) {
-	for q := range o.letters {
-		canon.List(c, &o.letters[q], maxNotices)
-	}
-	o.fieldsV3(c)
-	canon.U64(c, &o.dropped)
-	canon.List(c, &o.mentions, maxNotices)
-}
-
-func (o *outbox) fieldsV3(c *canon.Codec) {
-	canon.U64(c, &o.next)
-	canon.U64(c, &o.collector)
-	canon.U64(c, &o.until)
+	old      oldOutbox
 }
 
 // post numbers and dates a notice, and queues it.
@@ -148,12 +103,10 @@ func (m *Machine) post(n Notice) {
 	o := &m.outbox
 	queue := &o.letters[n.Turn.queue()]
 	if len(*queue) == maxNotices {
-		if !m.batch.beforeV5 {
-			o.dropped += (*queue)[0].events()
-		}
+		o.dropped += (*queue)[0].events()
 		*queue = (*queue)[1:]
 	}
-	n.Number, n.At, n.Date = o.next, m.now, m.batch.date
+	n.Number, n.At, n.Date = o.next, m.now, m.date
 	*queue, o.next = append(*queue, letter{Notice: n}), o.next+n.events()
 }
 
@@ -178,8 +131,8 @@ func (o *outbox) isNews(now Time, subject string, r *Report) bool {
 	return true
 }
 
-func (o *outbox) collect(now Time, gateway uint64, round *Round, out *Outcome) (r Result) {
-	for _, answer := range round.Answers {
+func (o *outbox) collect(now Time, gateway uint64, answers []Answer, out *Outcome) (r Result) {
+	for _, answer := range answers {
 		o.settle(now, gateway, answer, out)
 	}
 	r.Dropped, o.dropped = o.dropped, 0

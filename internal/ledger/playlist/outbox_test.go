@@ -6,11 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func (l *leader) collect(gateway uint64, answers ...Answer) Result {
-	return l.apply(Command{Op: OpCollect, Round: &Round{Answers: answers}, Ingested: Reading{Clock: gateway}}).Results[0]
+	return l.apply(newCollect(gateway, answers)).Results[0]
 }
 
 // deliver takes every notice, and returns those of one queue.
@@ -50,23 +51,20 @@ func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
 func TestEveryGapIsAnnouncedOnceWhoeverDecidedIt(t *testing.T) {
 	l := newLeader()
 	for _, channel := range []string{"news", "unannounced"} {
-		start := startOf(channel, "nonce")
+		start := newStart(channel, "nonce")
 		if channel == "news" {
-			start.Announce = AnnounceAll
+			start.GetStart().Announce = uint32(AnnounceAll)
 		}
-		command := func(op Op, p proof.Position) Command {
-			cmd := l.openOf(channel, 1, p, fmt.Sprint(p), 1, 0)
-			cmd.Op = op
-			return cmd
+		command := func(op string, p proof.Position) *pb.Command {
+			return as(op, l.openOf(channel, 1, p, fmt.Sprint(p), 1, 0))
 		}
-		listed := command(OpDecide, 6)
-		listed.Listing, listed.Until = listingBy("gateway-1"), l.machine.Now()+30_000
+		listed := decideOf(command("open", 6), listingBy("gateway-1"), l.machine.Now()+30_000)
 		// Its gateway gives 0 up, 1 breaks off, 2 is refused, 3 never comes, and the gateway dies with 4. The sender skips 5.
-		l.apply(start, command(OpDecide, 0), command(OpLease, 1), command(OpAbort, 1), command(OpNote, 2), command(OpOpen, 4))
+		l.apply(start, command("gap", 0), command("lease", 1), command("abort", 1), command("note", 2), command("open", 4))
 		l.restart(t)
 		l.elect(12_000, 1)
 		l.wait(Deadline.Milliseconds())
-		l.apply(listed, command(OpSkip, 6))
+		l.apply(listed, newSkip(channel, 1, 6))
 	}
 	var gaps []string
 	for _, n := range l.deliver(gapQueue) {
@@ -81,8 +79,8 @@ func TestAFloodOfGapsDropsOnlyGapsAndCountsThem(t *testing.T) {
 	l.startAnnounced("second")
 	for p := range proof.Position(maxNotices + 3) {
 		gap := l.openOf("news", 2, p, "source", 1, 0)
-		gap.Op = OpDecide
-		l.machine.Apply(&Batch{Epoch: l.epoch, Commands: []Command{gap}})
+		gap = as("gap", gap)
+		l.machine.Apply(&pb.Batch{Epoch: l.epoch, Commands: []*pb.Command{gap}})
 	}
 	l.restart(t)
 	r := l.collect(1)

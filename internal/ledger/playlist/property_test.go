@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A history is what outsiders have learned of one channel.
@@ -72,14 +72,14 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 				m.start(t, h, fmt.Sprint(rapid.IntRange(0, 20).Draw(t, "nonce")))
 			case n < 29:
 				next := rapid.SampledFrom([]proof.Position{0, h.next, h.next + 2, math.MaxUint64}).Draw(t, "next")
-				m.check(t, m.apply(Command{Op: OpEnd, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
+				m.check(t, m.apply(newEnd(h.name, h.broadcast.Number, next)))
 			case n < 31:
 				next := rapid.SampledFrom([]proof.Position{0, h.next - 2, h.next - 1, math.MaxUint64}).Draw(t, "next")
-				m.check(t, m.apply(Command{Op: OpSkip, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
+				m.check(t, m.apply(newSkip(h.name, h.broadcast.Number, next)))
 			case n < 40:
 				m.lease(t, h)
 			case n < 43:
-				m.endLease(t, h)
+				m.abort(t, h)
 			default:
 				m.restart(t)
 			}
@@ -96,16 +96,15 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 
 		follower := NewMachine()
 		for _, entry := range m.log {
-			var b Batch
-			require.NoError(t, canon.Unmarshal(entry, &b))
-			follower.Apply(&b)
+			_, err := follower.ApplyEntry(entry)
+			require.NoError(t, err)
 		}
 		require.Equal(t, m.machine.Snapshot(), follower.Snapshot(), "a replica that never restarted agrees")
 	})
 }
 
 func (m *model) start(t *rapid.T, h *history, nonce string) {
-	out := m.apply(startOf(h.name, nonce))
+	out := m.apply(newStart(h.name, nonce))
 	if r := out.Results[0]; r.Refusal == 0 && r.Broadcast != h.broadcast {
 		require.Equal(t, h.broadcast.Number+1, r.Broadcast.Number)
 		require.GreaterOrEqual(t, r.Broadcast.Next, h.next, "positions never go back")
@@ -127,21 +126,23 @@ func (m *model) start(t *rapid.T, h *history, nonce string) {
 }
 
 // draw returns an Open near the end of the playlist.
-func (m *model) draw(t *rapid.T, h *history) Command {
+func (m *model) draw(t *rapid.T, h *history) *pb.Command {
 	p := h.next + proof.Position(rapid.SampledFrom([]int64{0, 0, 0, -1, -1, -1, -2, -3, 1, 3, MaxAhead}).Draw(t, "offset"))
 	broadcast := h.broadcast.Number - rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "older")
 	source := fmt.Sprint(broadcast, p, rapid.IntRange(0, 9).Draw(t, "source") == 9)
 	age := rapid.SampledFrom([]int64{0, 0, 400, 4000, 5999, 6000}).Draw(t, "age")
 	cmd := m.openOf(h.name, broadcast, p, source, rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), age)
-	cmd.Discontinuity = rapid.Bool().Draw(t, "discontinuity")
+	SegmentOf(cmd).Discontinuity = rapid.Bool().Draw(t, "discontinuity")
 	if rapid.IntRange(0, 4).Draw(t, "waits") < 4 {
 		cmd.Displaces = m.holder(h.name, p)
 	}
 	return cmd
 }
 
+func segmentIn(cmd *pb.Command) *segment { return segmentOf(originOf(cmd), SegmentOf(cmd)) }
+
 // goAhead checks the answer to a Lease or an Open that lets its gateway start work.
-func (h *history) goAhead(t *rapid.T, cmd *Command, r Result) {
+func (h *history) goAhead(t *rapid.T, cmd *segment, r Result) {
 	if r.Behind != 0 {
 		return
 	}
@@ -155,16 +156,17 @@ func (h *history) goAhead(t *rapid.T, cmd *Command, r Result) {
 }
 
 func (m *model) lease(t *rapid.T, h *history) {
-	cmd := m.draw(t, h)
-	cmd.Op, cmd.DurationMs = OpLease, 1800
-	out, p := m.apply(cmd), cmd.Position
+	lease := as("lease", m.draw(t, h))
+	SegmentOf(lease).DurationMs = 1800
+	cmd := segmentIn(lease)
+	out, p := m.apply(lease), cmd.Position
 	switch r := out.Results[0]; {
 	case r.Refusal != 0:
 	case r.Entry != nil:
 		h.learn(t, *r.Entry)
 	case r.Behind == 0:
 		require.Equal(t, h.broadcast.Number, cmd.Broadcast, "a fenced broadcast leases nothing")
-		h.goAhead(t, &cmd, r)
+		h.goAhead(t, cmd, r)
 		expires := m.machine.Now().Add(Deadline) + Time(cmd.DurationMs) - Time(cmd.AgeMs)
 		if l := h.leases[p]; l != nil && l.header == cmd.Source {
 			l.expires = min(l.expires, expires)
@@ -175,33 +177,35 @@ func (m *model) lease(t *rapid.T, h *history) {
 	m.check(t, out)
 }
 
-func (m *model) endLease(t *rapid.T, h *history) {
-	cmd := m.draw(t, h)
+func (m *model) abort(t *rapid.T, h *history) {
+	abort := as("abort", m.draw(t, h))
 	if len(h.leases) > 0 {
-		cmd.Position = rapid.SampledFrom(slices.Sorted(maps.Keys(h.leases))).Draw(t, "leased")
-		cmd.Source = h.leases[cmd.Position].header
+		leased := rapid.SampledFrom(slices.Sorted(maps.Keys(h.leases))).Draw(t, "leased")
+		SegmentOf(abort).Position, SegmentOf(abort).Digest = uint64(leased), h.leases[leased].header[:]
 	}
-	cmd.Op = rapid.SampledFrom([]Op{OpYield, OpAbort}).Draw(t, "op")
-	out, p := m.apply(cmd), cmd.Position
+	cmd := segmentIn(abort)
+	out, p := m.apply(abort), cmd.Position
 	if l := h.leases[p]; l != nil && len(h.workers[p]) == 1 && h.workers[p][cmd.Ingested.Clock] {
 		_, decided := m.machine.channels[h.name].lookUp(p)
-		require.True(t, cmd.Op != OpAbort || decided != nil && decided.Gap(), "an aborted segment is a gap at once")
+		require.True(t, decided != nil && decided.Gap(), "an aborted segment is a gap at once")
 	}
 	m.check(t, out)
 }
 
 func (m *model) segment(t *rapid.T, h *history) {
-	cmd := m.draw(t, h)
+	sent := m.draw(t, h)
+	cmd := segmentIn(sent)
 	p, broadcast, age := cmd.Position, cmd.Broadcast, int64(cmd.AgeMs)
 	if rapid.Bool().Draw(t, "decide") {
-		cmd.Op, cmd.Listing, cmd.Checked = OpDecide, listingBy(fmt.Sprint(len(m.log))), rapid.Bool().Draw(t, "checked")
-		cmd.Until = m.machine.Now() + rapid.SampledFrom([]Time{30_000, 30_000, 10_000, 1000, 0}).Draw(t, "hold")
+		hold := rapid.SampledFrom([]Time{30_000, 30_000, 10_000, 1000, 0}).Draw(t, "hold")
+		sent = decideOf(sent, listingBy(fmt.Sprint(len(m.log))), m.machine.Now()+hold)
+		sent.GetDecide().Checked = rapid.Bool().Draw(t, "checked")
 	}
 	_, wasDecided := h.decided[p]
-	out := m.apply(cmd)
+	out := m.apply(sent)
 	r := out.Results[0]
 	if r.Refusal == 0 && r.Entry == nil {
-		h.goAhead(t, &cmd, r)
+		h.goAhead(t, cmd, r)
 	}
 	if r.Refusal == 0 || r.Refusal == ErrExpired || r.Refusal == ErrTakenOver {
 		h.next = max(h.next, p+1)
@@ -219,10 +223,10 @@ func (m *model) segment(t *rapid.T, h *history) {
 	if r.Entry != nil {
 		if !wasDecided && !r.Entry.Gap() {
 			require.Less(t, max(age, m.real-h.ingested[p]), Deadline.Milliseconds(), "nothing is listed late")
-			require.LessOrEqual(t, r.Entry.Until, cmd.Until)
+			require.LessOrEqual(t, r.Entry.Until, Time(sent.GetDecide().Until))
 			require.Equal(t, cmd.DurationMs, r.Entry.DurationMs)
 			for gateway := range h.workers[p] {
-				require.True(t, cmd.Checked || gateway == cmd.Ingested.Clock, "an unchecked listing stands only if nobody else worked on it")
+				require.True(t, sent.GetDecide().Checked || gateway == cmd.Ingested.Clock, "an unchecked listing stands only if nobody else worked on it")
 			}
 		}
 		h.learn(t, *r.Entry)

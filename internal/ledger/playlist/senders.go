@@ -3,8 +3,6 @@ package playlist
 import (
 	"slices"
 	"time"
-
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // This file decides who may take a channel. The order in which gateways read their senders says nothing, since any of them may have been paused.
@@ -28,41 +26,6 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
-
-	// guessed marks a Start from the first logs of version 5, which must replay by the rules that it met. The very first are early.
-	guessed, early bool
-	guess
-}
-
-// Fields implements canon.Value.
-func (s *Sender) Fields(c *canon.Codec) {
-	const gone, marked, late = 1 << 0, 1 << 1, 1 << 7
-	canon.U32(c, &s.UnreadMs)
-	canon.U64(c, &s.Follows)
-	s.after.Fields(c)
-	c.Bool(&s.prompt)
-	c.Bool(&s.Yields)
-	flags := uint8(count(s.Gone)*gone | count(!s.guessed)*marked | count(!s.early)*late)
-	if canon.U8(c, &flags); c.Decoding() {
-		s.Gone, s.guessed, s.early = flags&gone != 0, flags&marked == 0, flags&late == 0
-	}
-	if c.Require(flags&^(gone|marked|late) == 0 && (s.guessed || !s.early)); s.guessed && !s.early {
-		canon.U32(c, &s.lengthMs)
-		c.Bool(&s.goesOn)
-	}
-	canon.U64(c, &s.Ends)
-}
-
-// flagged codes a number below 128 with a flag in its top bit, so that data from before the flag has it clear.
-func flagged(c *canon.Codec, number *uint8, flag *bool) {
-	const top = 1 << 7
-	both := *number
-	if *flag {
-		both |= top
-	}
-	if canon.U8(c, &both); c.Decoding() {
-		*number, *flag = both&^top, both&top != 0
-	}
 }
 
 // senders is what a channel knows of who is on air, and of who was.
@@ -78,43 +41,24 @@ type senders struct {
 	// uploaders has the last few that have sent a file, on air or not.
 	uploaders []uploader
 	tie       tie
-	ousted    []ousted // of the first logs of version 5
-}
-
-func (s *senders) Fields(c *canon.Codec) {
-	s.connected.Fields(c)
-	canon.U64(c, &s.since)
-	canon.U64(c, &s.ends)
-	canon.List(c, &s.fates, rememberedUploads)
-	known := len(s.uploaders) > 0
-	if flagged(c, &s.earlier, &known); known {
-		canon.List(c, &s.uploaders, maxUploaders)
-		s.tie.Fields(c)
-		c.Require(len(s.uploaders) > 0)
-	}
-	canon.List(c, &s.ousted, maxOusted)
-	c.Require(int(s.earlier) <= len(s.fates))
 }
 
 func (s senders) clone() senders {
-	s.fates, s.uploaders, s.ousted = slices.Clone(s.fates), slices.Clone(s.uploaders), slices.Clone(s.ousted)
+	s.fates, s.uploaders = slices.Clone(s.fates), slices.Clone(s.uploaders)
 	return s
 }
 
 // admit refuses a Start, or has it wait, or makes its sender the newest. The result is then zero.
-func (ch *channel) admit(now Time, cmd *Command) Result {
-	if cmd.Sender.guessed {
-		return ch.admitByGuess(now, cmd)
-	}
+func (ch *channel) admit(now Time, cmd *start) Result {
 	s := &ch.senders
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	goesOn, wasReplaced := own, !own && cmd.Sender.Follows != 0
 	var u *uploader
 	var w wrap
-	if cmd.Upload.Sum != 0 {
+	if cmd.File.Sum != 0 {
 		var r Result
-		v := &visit{cmd.file(), cmd.began(now), cmd.Ingested.Clock}
-		if u, r = ch.attribute(now, v, cmd); r.Refusal != 0 || r.Listed != nil {
+		v := &visit{&cmd.File, cmd.began(now), cmd.Ingested.Clock}
+		if u, r = ch.attribute(now, v); r.Refusal != 0 || r.Listed != nil {
 			return r
 		}
 		w = ch.wrapOf(u, v)
@@ -122,7 +66,7 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
 	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), !goesOn && ch.sending(now)
-	_, replay := ch.repeated(cmd)
+	_, replay := ch.repeated(&cmd.File)
 	switch {
 	case unread > UnreadLimit && w != noWrap && w != wrapReady && now < since.Add(unread+catchingUp):
 		return Result{Refusal: ErrUnsure}
@@ -145,16 +89,15 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 		// One whose broadcast was ended for it may well be alive.
 		s.seat(u, ch.phase == ended && cmd.Sender.Ends <= s.ends)
 	}
-	s.ousted = nil
 	return ch.succeed(now, cmd, goesOn)
 }
 
 // began returns when a Start's sender connected.
-func (cmd *Command) began(now Time) Time { return now - min(now, Time(cmd.AgeMs)) }
+func (cmd *start) began(now Time) Time { return now - min(now, Time(cmd.AgeMs)) }
 
 // succeed makes way for a Start that is admitted. goesOn says that it is from the newest sender, which may have to wait for its last gateway.
-func (ch *channel) succeed(now Time, cmd *Command, goesOn bool) Result {
-	s, u := &ch.senders, cmd.Upload
+func (ch *channel) succeed(now Time, cmd *start, goesOn bool) Result {
+	s, u := &ch.senders, cmd.File.Upload
 	if goesOn {
 		if r := ch.awaitHolder(now, cmd); r.Behind != 0 {
 			return r
@@ -166,7 +109,7 @@ func (ch *channel) succeed(now Time, cmd *Command, goesOn bool) Result {
 			run[0].over = !ch.sending(now)
 		}
 		// A file that is sent again from its start brings the same uploads, which are no retries. A full list may have lost that start.
-		if _, replay := ch.repeated(cmd); replay || u.Sum != 0 && len(s.fates) == rememberedUploads {
+		if _, replay := ch.repeated(&cmd.File); replay || u.Sum != 0 && len(s.fates) == rememberedUploads {
 			s.fates = nil
 		}
 		s.earlier, s.connected, s.since = uint8(len(s.fates)), cmd.Ingested, cmd.began(now)
@@ -181,10 +124,9 @@ func (ch *channel) succeed(now Time, cmd *Command, goesOn bool) Result {
 
 // yield refuses a first segment that is no cause to replace a sender, if one is there. A stream that has not been heard
 // since the new one connected may be that very encoder, which has moved or reconnected. Its next segment shows that.
-func (ch *channel) yield(now, since Time, cmd *Command) Refusal {
-	streams := cmd.Upload.Sum == 0 && len(ch.senders.run()) == 0
+func (ch *channel) yield(now, since Time, cmd *start) Refusal {
+	streams := cmd.File.Sum == 0 && len(ch.senders.run()) == 0
 	switch {
-	case cmd.Sender.early:
 	case !ch.hasBroadcast():
 		return 0
 	case !streams || ch.heard > since.Add(settling) || now <= since.Add(settling):

@@ -2,11 +2,14 @@ package playlist
 
 import (
 	"cmp"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -14,35 +17,59 @@ import (
 // Freeze returns a function that writes the state as it is now, and may run beside later calls.
 // Equal states give equal bytes. It is quick, because entries never change and need no copy.
 func (m *Machine) Freeze() func(io.Writer) error {
-	buf := canon.Append([]byte{snapshotVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
-	buf = binary.BigEndian.AppendUint64(canon.Append(buf, &m.outbox), m.batch.date)
 	channels := make([]channel, 0, len(m.channels))
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
-		frozen := *ch
-		frozen.pending, frozen.uploads, frozen.doubts = slices.Clone(ch.pending), slices.Clone(ch.uploads), slices.Clone(ch.doubts)
-		frozen.senders, frozen.debuts = ch.senders.clone(), slices.Clone(ch.debuts)
-		channels = append(channels, frozen)
+		channels = append(channels, *ch)
+		channels[len(channels)-1].detach()
+	}
+	buf, appendChannel := m.header(), appendChannel
+	if m.version < version6 {
+		buf, appendChannel = m.oldHeader(), appendOldChannel
 	}
 	return func(w io.Writer) error {
 		slices.SortFunc(channels, func(a, b channel) int { return cmp.Compare(a.name, b.name) })
 		_, err := w.Write(buf)
 		for i := 0; err == nil && i < len(channels); i++ {
-			buf = canon.Append(buf[:0], &channels[i])
+			buf = appendChannel(buf[:0], &channels[i])
 			_, err = w.Write(buf)
 		}
 		return err
 	}
 }
 
-// Restore replaces the state with what Freeze wrote. On an error it changes nothing.
+// detach has a copy of a channel stop sharing what commands change in place.
+func (ch *channel) detach() {
+	ch.pending, ch.doubts, ch.debuts = slices.Clone(ch.pending), slices.Clone(ch.doubts), slices.Clone(ch.debuts)
+	ch.senders, ch.old.uploads = ch.senders.clone(), slices.Clone(ch.old.uploads)
+}
+
+func (m *Machine) header() []byte {
+	return appendMessage([]byte{protobufSnapshot}, &pb.Snapshot{
+		Version: m.version, Now: uint64(m.now), Epoch: m.epoch, EpochBegan: uint64(m.epochBegan), UnixMs: m.date, Outbox: m.outbox.proto(),
+	})
+}
+
+// appendChannel adds to a snapshot. Encoded messages in a row read as one, so the whole is never in memory.
+func appendChannel(to []byte, ch *channel) []byte {
+	return appendMessage(to, &pb.Snapshot{Channels: []*pb.Channel{ch.proto()}})
+}
+
+// Restore replaces the state with what Freeze wrote, in this or an earlier release. On an error it changes nothing.
 func (m *Machine) Restore(snapshot []byte) error {
-	if len(snapshot) == 0 || snapshot[0] < 1 || snapshot[0] > snapshotVersion {
-		return fmt.Errorf("the playlist snapshot is not of a version from 1 to %d; run the build that wrote it", snapshotVersion)
+	if len(snapshot) == 0 || snapshot[0] < 1 || snapshot[0] > protobufSnapshot {
+		return fmt.Errorf("the playlist snapshot is not of a version from 1 to %d; run the build that wrote it", protobufSnapshot)
 	}
 	restored := NewMachine()
-	if err := canon.Unmarshal(snapshot[1:], &state{restored, snapshot[0]}); err != nil {
+	restore := restored.restoreOld
+	if snapshot[0] == protobufSnapshot {
+		restore = restored.restore
+	}
+	if err := restore(snapshot); err != nil {
 		return fmt.Errorf("the playlist snapshot is damaged: %w", err)
+	}
+	if restored.version > Version {
+		return fmt.Errorf("the playlist snapshot has version %d, and this build reads up to version %d", restored.version, Version)
 	}
 	for _, ch := range restored.channels {
 		restored.timerHeap.schedule(ch)
@@ -51,122 +78,148 @@ func (m *Machine) Restore(snapshot []byte) error {
 	return nil
 }
 
-// A header is followed by the outbox, the last batch's date, and then the channels, in order of name.
-type header struct {
-	now        Time
-	epoch      uint64
-	epochBegan Time
-	channels   uint32
-}
-
-func (h *header) Fields(c *canon.Codec) {
-	canon.U64(c, &h.now)
-	canon.U64(c, &h.epoch)
-	canon.U64(c, &h.epochBegan)
-	canon.U32(c, &h.channels)
-}
-
-// state is a Machine that is being decoded.
-type state struct {
-	*Machine
-	version uint8
-}
-
-func (s *state) Fields(c *canon.Codec) {
-	var h header
-	h.Fields(c)
-	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
-	if s.version >= 4 {
-		s.outbox.Fields(c)
-		canon.U64(c, &s.batch.date)
-	} else if s.version > 1 {
-		s.outbox.decodeV3(c)
+func (m *Machine) restore(snapshot []byte) error {
+	var s pb.Snapshot
+	if err := proto.Unmarshal(snapshot[1:], &s); err != nil {
+		return err
 	}
-	for last := ""; h.channels > 0; h.channels-- {
-		ch := new(channel)
-		ch.fields(c, s.version)
-		if c.Require(ch.name > last); ch.name <= last {
-			return
+	if s.Version < version6 {
+		return errors.New("it has no version")
+	}
+	m.version, m.now, m.epoch, m.epochBegan, m.date = s.Version, Time(s.Now), s.Epoch, Time(s.EpochBegan), s.UnixMs
+	m.outbox = outboxOf(s.Outbox)
+	for _, stored := range s.Channels {
+		ch, err := channelOf(stored)
+		if err != nil {
+			return fmt.Errorf("channel %q: %w", stored.Name, err)
 		}
-		s.channels[ch.name], last = ch, ch.name
+		m.channels[ch.name] = ch
+	}
+	return nil
+}
+
+func (o *outbox) proto() *pb.Outbox {
+	return &pb.Outbox{
+		Next: o.next, Dropped: o.dropped,
+		Letters: convert(slices.Concat(o.letters[:]...), func(l letter) *pb.Outbox_Letter {
+			return &pb.Outbox_Letter{Notice: l.proto(), Carrier: l.carrier, Again: uint64(l.again), Free: uint64(l.free)}
+		}),
+		Mentions: convert(o.mentions, func(m mention) *pb.Outbox_Mention {
+			return &pb.Outbox_Mention{Subject: m.subject, Turn: uint32(m.turn), Times: m.times, Until: uint64(m.until)}
+		}),
 	}
 }
 
-func (ch *channel) Fields(c *canon.Codec) { ch.fields(c, snapshotVersion) }
+func outboxOf(m *pb.Outbox) outbox {
+	o := outbox{next: m.GetNext(), dropped: m.GetDropped()}
+	for _, stored := range m.GetLetters() {
+		l := letter{noticeOf(stored.Notice), stored.Carrier, Time(stored.Again), Time(stored.Free)}
+		o.letters[l.Turn.queue()] = append(o.letters[l.Turn.queue()], l)
+	}
+	o.mentions = convert(m.GetMentions(), func(m *pb.Outbox_Mention) mention { return mention{m.Subject, Turn(m.Turn), m.Times, Time(m.Until)} })
+	return o
+}
 
-func (ch *channel) fields(c *canon.Codec, version uint8) {
-	c.String(&ch.name)
-	canon.List(c, &ch.nonces, rememberedNonces)
-	ch.broadcast.Fields(c)
-	canon.List(c, &ch.ladder, proof.MaxRenditions)
-	canon.U8(c, &ch.phase)
-	canon.U64(c, &ch.heard)
-	canon.U64(c, &ch.lifetime)
-	if version == 1 {
-		ch.shown.restore(c, decodeChangeV1(c))
-		ch.shown.broadcast = ch.broadcast.Number
-		ch.pending = decodeSlots[slotV1](c)
-	} else {
-		switch ch.shown.Fields(c); version {
-		case 2:
-			ch.pending = decodeSlots[slotV2](c)
-		case 3:
-			ch.pending = decodeSlots[slotV3](c)
-		default:
-			canon.List(c, &ch.pending, MaxAhead)
+func (ch *channel) proto() *pb.Channel {
+	listed := ch.shown.listed()
+	sources := make([]byte, 0, len(listed)*len(proof.Hash{}))
+	for i := range listed {
+		sources = append(sources, listed[i].source[:]...)
+	}
+	return &pb.Channel{
+		Name:      ch.name,
+		Nonces:    convert(ch.nonces, func(n nonce) []byte { return n[:] }),
+		Sessions:  convert(ch.sessions, func(s session) uint64 { return uint64(s) }),
+		Broadcast: ch.broadcast.Number, BroadcastNext: uint64(ch.broadcast.Next), Ladder: LadderProto(ch.ladder),
+		Phase: uint32(ch.phase), Heard: uint64(ch.heard), Lifetime: uint64(ch.lifetime),
+		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: convert(ch.debuts, debut.proto),
+		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
+		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
+		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
+		Uploads: canon.Append(nil, (*uploadState)(ch)),
+	}
+}
+
+func channelOf(m *pb.Channel) (*channel, error) {
+	ch := &channel{
+		name:      m.Name,
+		nonces:    convert(m.Nonces, func(bytes []byte) (n nonce) { copy(n[:], bytes); return n }),
+		sessions:  convert(m.Sessions, func(s uint64) session { return session(s) }),
+		broadcast: Broadcast{m.Broadcast, proof.Position(m.BroadcastNext)}, ladder: ladderOf(m.Ladder),
+		phase: phase(m.Phase), heard: Time(m.Heard), lifetime: Time(m.Lifetime),
+		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
+		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
+		senders: senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds},
+	}
+	shown, err := DecodeChange(m.Shown)
+	if err != nil {
+		return nil, err
+	}
+	sources := convert(slices.Collect(slices.Chunk(m.Sources, len(proof.Hash{}))), hashOf)
+	if !ch.shown.restore(shown, sources) || !ch.usage.restore(m.Usage) || !ch.inOrder() || ch.phase > ended {
+		return nil, errors.New("its parts do not fit together")
+	}
+	return ch, canon.Unmarshal(m.Uploads, (*uploadState)(ch))
+}
+
+// inOrder reports whether the pending positions follow those that are shown.
+func (ch *channel) inOrder() bool {
+	for i := range ch.pending {
+		if ch.pending[i].entry.Position != ch.shown.next()+proof.Position(i) {
+			return false
 		}
-		canon.List(c, &ch.uploads, rememberedUploads)
-		canon.U8(c, &ch.announced)
-		canon.U32(c, &ch.resumes)
-		ch.usage.Fields(c)
 	}
-	if version >= 3 {
-		ch.bar.Fields(c)
-		c.Bool(&ch.beganUnderBar)
-		canon.List(c, &ch.doubts, maxDoubts)
-		canon.List(c, &ch.sessions, rememberedSessions)
+	return true
+}
+
+// uploadState is the part of a channel that knows its uploads.
+type uploadState channel
+
+func (u *uploadState) Fields(c *canon.Codec) {
+	u.senders.uploadFields(c)
+	canon.List(c, &u.doubts, maxDoubts)
+}
+
+func (s slot) proto() *pb.Slot {
+	return &pb.Slot{
+		Entry: s.entry.proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
+		LeaseHeader: s.lease.header[:], LeaseBroadcast: s.lease.broadcast, LeaseExpires: uint64(s.lease.expires),
+		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, File: s.file.Proto(),
 	}
-	if version >= 4 {
-		ch.senders.Fields(c)
-		c.Bool(&ch.announcesGaps)
-		canon.List(c, &ch.debuts, MaxAhead)
+}
+
+func slotOf(m *pb.Slot) slot {
+	return slot{
+		entry: entryOf(m.Entry), decided: m.Decided, source: hashOf(m.Source), deadline: Time(m.Deadline), ingested: readingOf(m.Ingested), ageUnknown: m.AgeUnknown,
+		lease:  lease{hashOf(m.LeaseHeader), m.LeaseBroadcast, Time(m.LeaseExpires)},
+		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, file: uploadOf(m.File),
 	}
-	c.Require(ch.phase <= ended)
 }
 
-func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
-
-func (s *session) Fields(c *canon.Codec) { canon.U64(c, s) }
-
-func (s *slot) Fields(c *canon.Codec) {
-	s.fieldsV3(c)
-	s.file.Fields(c)
+func (d debut) proto() *pb.Debut {
+	return &pb.Debut{Broadcast: d.broadcast, From: uint64(d.from), To: uint64(d.to), End: uint32(d.end)}
 }
 
-func (s *slot) fieldsV3(c *canon.Codec) {
-	s.fieldsV2(c)
-	c.Bool(&s.exposed)
-	s.upload.Fields(c)
+func debutOf(m *pb.Debut) debut {
+	return debut{m.Broadcast, proof.Position(m.From), proof.Position(m.To), Turn(m.End)}
 }
 
-func (s *slot) fieldsV2(c *canon.Codec) {
-	s.fieldsV1(c)
-	s.entry.details(c)
-	canon.U64(c, &s.holder)
-	c.Bool(&s.contested)
-	canon.U32(c, &s.sentMs)
-	canon.U64(c, &s.disputer)
-	s.retried.Fields(c)
-	s.lease.header.Fields(c)
-	canon.U64(c, &s.lease.broadcast)
-	canon.U64(c, &s.lease.expires)
+func (h *History) proto() *pb.History {
+	m := new(pb.History)
+	for _, u := range append([]Usage{h.old, h.newest}, h.closed...) {
+		m.Hours, m.Ms, m.Prices = append(m.Hours, u.Hour), append(m.Ms, u.Ms), append(m.Prices, u.Price)
+	}
+	return m
 }
 
-func (s *slot) fieldsV1(c *canon.Codec) {
-	s.entry.fieldsV1(c)
-	c.Bool(&s.decided)
-	s.source.Fields(c)
-	canon.U64(c, &s.deadline)
-	s.ingested.Fields(c)
-	c.Bool(&s.ageUnknown)
+func (h *History) restore(m *pb.History) bool {
+	all := make([]Usage, len(m.GetHours()))
+	if len(all) < 2 || len(m.Ms) != len(all) || len(m.Prices) != len(all) {
+		return false
+	}
+	for i := range all {
+		all[i] = Usage{m.Hours[i], m.Ms[i], m.Prices[i]}
+	}
+	*h = History{all[0], all[1], all[2:]}
+	return true
 }

@@ -3,6 +3,8 @@ package playlist
 import (
 	"cmp"
 	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
 // A restore takes a group back to its backup, but the webhook's service has heard what came after. So ledger nodes
@@ -18,9 +20,11 @@ type Told struct {
 	Convicted bool   `json:"convicted,omitempty"`
 }
 
-func (n *Notice) told() Told {
-	return Told{n.Subject, n.Broadcast, n.Times, n.Turn == Started || n.Turn == Resumed, n.Turn == Convicted}
+func toldOf(subject string, broadcast uint64, turn Turn, times uint32) Told {
+	return Told{subject, broadcast, times, turn == Started || turn == Resumed, turn == Convicted}
 }
+
+func (n *Notice) told() Told { return toldOf(n.Subject, n.Broadcast, n.Turn, n.Times) }
 
 // Compare orders two of one channel as they were made.
 func (t Told) Compare(other Told) int {
@@ -34,14 +38,19 @@ func (t Told) Compare(other Told) int {
 }
 
 // Command returns the one that gives it to its group.
-func (t Told) Command() Command {
-	report := &Report{Turn: Lost, Times: t.Times}
-	if t.OnAir {
-		report.Turn = Started
-	} else if t.Convicted {
-		report.Turn = Convicted
+func (t Told) Command() *pb.Command {
+	told := &pb.Told{Broadcast: t.Broadcast, Turn: uint32(t.turn()), Times: t.Times}
+	return &pb.Command{Channel: t.Channel, Op: &pb.Command_Told{Told: told}}
+}
+
+func (t Told) turn() Turn {
+	switch {
+	case t.OnAir:
+		return Started
+	case t.Convicted:
+		return Convicted
 	}
-	return Command{Op: OpTold, Channel: t.Channel, Broadcast: t.Broadcast, Report: report}
+	return Lost
 }
 
 // hasAnnounced reports whether a channel's notices have got as far as this one.
@@ -53,12 +62,11 @@ func (ch *channel) hasAnnounced(t Told) bool {
 }
 
 // catchUp runs Told. It drops the notices that the service has had, and ends a broadcast that the group has forgotten.
-func (m *Machine) catchUp(cmd *Command, out *Outcome) {
-	t := (&Notice{Subject: cmd.Channel, Broadcast: cmd.Broadcast, Turn: cmd.Report.Turn, Times: cmd.Report.Times}).told()
-	queue := &m.outbox.letters[cmd.Report.Turn.queue()]
+func (m *Machine) catchUp(t Told, out *Outcome) {
+	queue := &m.outbox.letters[t.turn().queue()]
 	if t.Convicted {
 		*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.told() == t })
-		m.outbox.isNews(m.now, t.Channel, cmd.Report) // Gateways report it again for as long as its bond is held.
+		m.outbox.isNews(m.now, t.Channel, &Report{Turn: Convicted, Times: t.Times}) // Gateways report it again for as long as its bond is held.
 		return
 	}
 	*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Subject == t.Channel && l.told().Compare(t) <= 0 })

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
 func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
@@ -27,13 +29,13 @@ func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
 	} {
 		for _, pauseMs := range []int64{0, 2 * OffAir.Milliseconds()} {
 			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
-				l, start := newLeader(), startOf("news", "nonce")
-				start.Announce = AnnounceAll
+				l, start := newLeader(), newStart("news", "nonce")
+				start.GetStart().Announce = uint32(AnnounceAll)
 				l.wait(Silence.Milliseconds())
 				for _, step := range []func(){
 					func() { l.apply(start) },
 					func() { l.list("news", 30_000) },
-					func() { l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1}) },
+					func() { l.apply(newEnd("news", 1, 0)) },
 				}[:test.steps] {
 					step()
 				}
@@ -73,7 +75,7 @@ func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 		l.startAnnounced("first")
 		l.apply(Told{"news", 1, 1, onAir, false}.Command())
 		l.list("news", 30_000)
-		l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1})
+		l.apply(newEnd("news", 1, 0))
 		var got []Told
 		for _, n := range l.deliver(broadcastQueue) {
 			require.NotEqual(t, Lost, n.Turn)
@@ -85,7 +87,7 @@ func TestABroadcastThatSendsAllThroughARestoreStillEnds(t *testing.T) {
 
 func TestARestoredGroupAnnouncesOnlyTheConvictionsThatTheWebhookHasNotHeard(t *testing.T) {
 	convict := func(l *leader, worker string, overturned uint32) {
-		l.apply(Command{Op: OpReport, Channel: worker, Report: &Report{Turn: Convicted, Times: overturned}})
+		l.apply(&pb.Command{Channel: worker, Op: &pb.Command_Report{Report: Report{Turn: Convicted, Times: overturned}.Proto()}})
 	}
 	lost, restored := newLeader(), newLeader()
 	convict(lost, "waiting at the backup", 0)
@@ -96,7 +98,7 @@ func TestARestoredGroupAnnouncesOnlyTheConvictionsThatTheWebhookHasNotHeard(t *t
 	for _, n := range lost.collect(1).Notices {
 		answers = append(answers, Answer{Number: n.Number, Taken: true})
 	}
-	for _, told := range lost.commit(&Batch{Commands: []Command{{Op: OpCollect, Round: &Round{Answers: answers}}}}).Told {
+	for _, told := range lost.apply(newCollect(0, answers)).Told {
 		restored.apply(told.Command())
 	}
 	restored.restart(t)

@@ -57,8 +57,6 @@ type File struct {
 	Marks
 }
 
-func (cmd *Command) file() *File { return &File{cmd.Upload, cmd.UploadHash, cmd.Marks} }
-
 func (f *File) is(other *File) bool {
 	return f.Upload == other.Upload && (f.Hash == other.Hash || f.Hash == 0 || other.Hash == 0)
 }

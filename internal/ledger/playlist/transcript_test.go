@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,12 +22,12 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
-//	skip BROADCAST NEXT            lease, note, dispute, yield or abort BROADCAST POSITION HEADER
+//	skip BROADCAST NEXT            lease, note, dispute or abort BROADCAST POSITION HEADER
 //	bar ENDS                       whole BROADCAST SEGMENTS      whose      closes      finish
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, clock=MS (of its file 0), name=N, host=N, key=N, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, released=1, and for elect, lost=GATEWAY
+// hash=N, clock=MS (of its file 0), name=N, host=N, key=N, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, and for elect, lost=GATEWAY
 // and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
@@ -70,7 +71,16 @@ func (l *leader) play(t require.TestingT, words []string) string {
 			option[name] = number(value)
 		}
 	}
-	var cmd Command
+	var file File
+	if number, ok := option["upload"]; ok {
+		first := Stamp((option["clock"] + number*option["ms"]) * 45)
+		file = File{
+			Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"] * option["sum"]),
+			Marks{Key: uint32(option["key"]), Name: uint32(option["name"]), Host: uint32(option["host"]), First: first, Last: first + Stamp(option["ms"]*45)},
+		}
+	}
+	via := uint64(option["via"])
+	cmd := l.from(&pb.Command{Channel: "c"}, via, option["age"])
 	switch words[0] {
 	case "wait":
 		l.wait(number(words[1]))
@@ -80,48 +90,35 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		l.elect(number(words[1]), uint64(option["lost"]))
 		return "ok"
 	case "stale":
-		return fmt.Sprint("void=", l.machine.Apply(&Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
+		return fmt.Sprint("void=", l.machine.Apply(&pb.Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
 	case "start":
-		cmd = startOf("c", words[1])
-		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
-		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), Ends: uint64(option["ends"])}
-		cmd.Sender.Yields, cmd.Sender.Gone = option["yields"] == 1, option["gone"] == 1
-		cmd.released, cmd.beforeV5 = option["released"] == 1, option["released"] == 1
+		cmd.Op = newStart("c", words[1]).Op
+		cmd.GetStart().File = file.Proto()
+		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"])}.Proto()
 	case "whole":
-		cmd = Command{Op: OpUploaded, Channel: "c", Broadcast: uint64(number(words[1])), Segments: uint32(number(words[2]))}
+		cmd.Op = &pb.Command_Uploaded{Uploaded: &pb.Uploaded{Broadcast: uint64(number(words[1])), Segments: uint32(number(words[2])), Upload: file.Upload.Proto(), Hash: file.Hash}}
 	case "whose", "closes":
-		cmd = Command{Op: OpAttribute, Channel: "c", Closing: words[0] == "closes"}
-		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
+		cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: file.Proto(), Closing: words[0] == "closes"}}
 	case "finish":
-		cmd = Command{Op: OpFinish, Channel: "c"}
+		cmd.Op = &pb.Command_Finish{Finish: &pb.Finish{Last: file.Upload.Proto()}}
 	case "bar":
-		cmd = Command{Op: OpBar, Channel: "c", Bar: Bar{uint64(number(words[1])), option["suspended"] == 1, option["fresh"] == 1}}
-	case "end", "skip":
-		op := map[string]Op{"end": OpEnd, "skip": OpSkip}[words[0]]
-		cmd = Command{Op: op, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
+		cmd = newBar("c", Bar{uint64(number(words[1])), option["suspended"] == 1, option["fresh"] == 1})
+	case "end":
+		cmd = newEnd("c", uint64(number(words[1])), proof.Position(number(words[2])))
+	case "skip":
+		cmd = newSkip("c", uint64(number(words[1])), proof.Position(number(words[2])))
 	default:
-		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
-		cmd.DurationMs, cmd.Discontinuity = uint32(option["ms"]), option["break"] == 1
-		cmd.Checked, cmd.Refereed = option["checked"] >= 1, option["checked"] == 2
-		cmd.Sole, cmd.Stale, cmd.EarlierUploads = option["sole"] == 1, option["stale"] == 1, uint8(option["earlier"])
-		cmd.Op = map[string]Op{
-			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "dispute": OpDispute, "yield": OpYield, "abort": OpAbort, "note": OpNote,
-		}[words[0]]
+		position := proof.Position(number(words[2]))
+		cmd = l.openOf("c", uint64(number(words[1])), position, words[3], via, option["age"])
+		seg := SegmentOf(cmd)
+		seg.DurationMs, seg.Discontinuity, seg.Upload = uint32(option["ms"]), option["break"] == 1, file.Upload.Proto()
 		if option["waits"] == 0 {
-			cmd.Displaces = l.holder("c", cmd.Position)
+			cmd.Displaces = l.holder("c", position)
 		}
-		if words[0] == "list" {
-			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
-			cmd.Listing.Renditions = cmd.Listing.Renditions[option["partial"]:]
-		}
-	}
-	if number, ok := option["upload"]; ok {
-		cmd.Upload, cmd.UploadHash = Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"]*option["sum"])
-		first := Stamp((option["clock"] + number*option["ms"]) * 45)
-		cmd.Marks = Marks{Key: uint32(option["key"]), Name: uint32(option["name"]), Host: uint32(option["host"]), First: first, Last: first + Stamp(option["ms"]*45)}
+		cmd = l.playSegment(words[0], cmd, option)
 	}
 	r := l.apply(cmd).Results[0]
-	if cmd.Op == OpStart && r.Behind != 0 && option["waits"] == 0 {
+	if cmd.GetStart() != nil && r.Behind != 0 && option["waits"] == 0 {
 		cmd.Displaces = r.Behind
 		r = l.apply(cmd).Results[0]
 	}
@@ -132,7 +129,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
 	case r.Behind != 0:
 		return fmt.Sprint("behind ", r.Behind)
-	case cmd.Op == OpStart:
+	case cmd.GetStart() != nil:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Attribution.Joins:
 		return "joins"
@@ -145,6 +142,27 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	default:
 		return "listed " + r.Entry.Holders[0]
 	}
+}
+
+// playSegment turns an Open into the step's command.
+func (l *leader) playSegment(step string, cmd *pb.Command, option map[string]int64) *pb.Command {
+	if step == "list" {
+		listing := listingBy(fmt.Sprint("gw", option["via"]))
+		listing.Renditions = listing.Renditions[option["partial"]:]
+		cmd = decideOf(cmd, listing, l.machine.Now()+Time(option["hold"]))
+	} else {
+		cmd = as(step, cmd)
+	}
+	switch op := cmd.Op.(type) {
+	case *pb.Command_Open:
+		op.Open.Sole = option["sole"] == 1
+	case *pb.Command_Dispute:
+		op.Dispute.EarlierUploads = uint32(option["earlier"])
+	case *pb.Command_Decide:
+		op.Decide.Checked, op.Decide.Refereed = option["checked"] >= 1, option["checked"] == 2
+		op.Decide.Sole, op.Decide.Stale, op.Decide.EarlierUploads = option["sole"] == 1, option["stale"] == 1, uint32(option["earlier"])
+	}
+	return cmd
 }
 
 func describe(v *View) string {

@@ -2,11 +2,13 @@ package playlist
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,17 +32,17 @@ func (l *leader) twin(t require.TestingT) *leader {
 
 func TestAChannelThatWasBarredBeforeItEverBroadcastSurvivesASnapshot(t *testing.T) {
 	l := newLeader()
-	l.apply(Command{Op: OpBar, Channel: "unused", Bar: Bar{Ends: 1, Suspended: true}})
+	l.apply(newBar("unused", Bar{Ends: 1, Suspended: true}))
 	twin := l.twin(t)
 	twin.wait(2 * Silence.Milliseconds())
-	require.Equal(t, ErrSuspended, twin.apply(startOf("unused", "nonce")).Results[0].Refusal)
+	require.Equal(t, ErrSuspended, twin.apply(newStart("unused", "nonce")).Results[0].Refusal)
 }
 
 func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
 	l := newLeader()
 	for i := range 40 {
-		start := startOf(fmt.Sprint("channel-", i), "nonce")
-		start.Announce = announceEnds
+		start := newStart(fmt.Sprint("channel-", i), "nonce")
+		start.GetStart().Announce = uint32(announceEnds)
 		l.apply(start)
 	}
 	twin := l.twin(t)
@@ -52,7 +54,7 @@ func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
 }
 
 // anyCommand draws from every operation, whether or not a gateway would send it now.
-func (l *leader) anyCommand(t *rapid.T) Command {
+func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	name := rapid.SampledFrom([]string{"a", "b", "c", "d", "e"}).Draw(t, "channel")
 	var broadcast uint64
 	var next proof.Position
@@ -60,29 +62,56 @@ func (l *leader) anyCommand(t *rapid.T) Command {
 		broadcast, next = ch.broadcast.Number, ch.next()
 	}
 	p := next - min(next, proof.Position(rapid.IntRange(0, 2).Draw(t, "back")))
-	cmd := l.openOf(name, broadcast, p, fmt.Sprint(p), rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), 0)
-	cmd.Op = rapid.OneOf(rapid.SampledFrom([]Op{OpStart, OpDecide, OpAttribute}), rapid.Map(rapid.Uint8Range(1, uint8(OpLeap)+1), func(n uint8) Op { return Op(n) })).Draw(t, "op")
-	cmd.Ladder, cmd.Nonce[0], cmd.Announce = proof.DefaultLadder(), rapid.Byte().Draw(t, "nonce"), Announcement(rapid.IntRange(0, 2).Draw(t, "announce"))
-	cmd.Listing, cmd.Until = listingBy("gateway"), l.machine.Now()+30_000
-	cmd.Upload = Upload{Number: uint64(p), Sum: rapid.Uint32Range(0, 1).Draw(t, "sum")}
-	cmd.UploadHash, cmd.Segments = rapid.Uint64Range(1, 2).Draw(t, "hash"), 1
-	cmd.Marks = Marks{Name: rapid.Uint32Range(0, 1).Draw(t, "name"), First: Stamp(p * 90_000), Last: Stamp(p*90_000 + 90_000)}
-	cmd.Sender = Sender{UnreadMs: rapid.SampledFrom([]uint32{0, 0, 2000}).Draw(t, "unread"), Follows: rapid.Uint64Range(0, broadcast).Draw(t, "follows")}
-	cmd.Bar = Bar{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
-	if cmd.Upload.Sum == 0 {
-		cmd.Upload = Upload{}
+	gateway := rapid.Uint64Range(1, testGateways).Draw(t, "gateway")
+	cmd := l.openOf(name, broadcast, p, fmt.Sprint(p), gateway, 0)
+	upload := Upload{Number: uint64(p), Sum: rapid.Uint32Range(0, 1).Draw(t, "sum")}.Proto()
+	SegmentOf(cmd).Upload = upload
+	file := &pb.File{
+		Upload: upload, Hash: rapid.Uint64Range(1, 2).Draw(t, "hash"),
+		Name: rapid.Uint32Range(0, 1).Draw(t, "name"), First: uint32(p * 90_000), Last: uint32(p*90_000 + 90_000),
 	}
-	if cmd.Op == OpCollect {
+	bar := Bar{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
+	turn := uint32(rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn"))
+	rare := strings.Fields("start list attribute open lease note dispute abort end skip leap bar forget collect announce report told uploaded finish none")
+	switch op := rapid.OneOf(rapid.SampledFrom(rare[:3]), rapid.SampledFrom(rare)).Draw(t, "op"); op {
+	case "start":
+		cmd.Op = newStart(name, fmt.Sprint(rapid.Byte().Draw(t, "nonce"))).Op
+		start := cmd.GetStart()
+		start.Announce, start.File = rapid.Uint32Range(0, 2).Draw(t, "announce"), file
+		start.Sender = &pb.Sender{UnreadMs: rapid.SampledFrom([]uint32{0, 0, 2000}).Draw(t, "unread"), Follows: rapid.Uint64Range(0, broadcast).Draw(t, "follows")}
+	case "list":
+		return decideOf(cmd, listingBy("gateway"), l.machine.Now()+30_000)
+	case "attribute":
+		cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: file}}
+	case "end":
+		return newEnd(name, broadcast, p)
+	case "skip":
+		return newSkip(name, broadcast, p)
+	case "leap":
+		return newLeap(name, broadcast, p)
+	case "bar":
+		return newBar(name, bar)
+	case "forget":
+		cmd.Op = &pb.Command_Forget{Forget: &pb.Forget{Ends: bar.Ends}}
+	case "collect":
 		answer := rapid.Custom(func(t *rapid.T) Answer {
 			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken"), rapid.Uint32Range(0, 3000).Draw(t, "wait")}
 		})
-		cmd.Channel, cmd.Round = "", &Round{Answers: rapid.SliceOfN(answer, 0, 3).Draw(t, "answers")}
-	}
-	if cmd.Op == OpAnnounce {
-		cmd.Channel = ""
-	}
-	if cmd.Op == OpReport || cmd.Op == OpTold {
-		cmd.Report = &Report{Turn: rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn")}
+		return newCollect(gateway, rapid.SliceOfN(answer, 0, 3).Draw(t, "answers"))
+	case "announce":
+		return &pb.Command{Op: &pb.Command_Announce{}}
+	case "report":
+		cmd.Op = &pb.Command_Report{Report: &pb.Report{Turn: turn}}
+	case "told":
+		cmd.Op = &pb.Command_Told{Told: &pb.Told{Broadcast: broadcast, Turn: turn}}
+	case "uploaded":
+		cmd.Op = &pb.Command_Uploaded{Uploaded: &pb.Uploaded{Broadcast: broadcast, Upload: upload, Hash: file.Hash, Segments: 1}}
+	case "finish":
+		cmd.Op = &pb.Command_Finish{Finish: &pb.Finish{Last: upload}}
+	case "none":
+		cmd.Op = nil
+	default:
+		return as(op, cmd)
 	}
 	return cmd
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -39,9 +40,6 @@ type ListedUpload struct {
 }
 
 func (*ListedUpload) Error() string { return "the upload is listed already" }
-
-// Fields implements canon.Value.
-func (u *ListedUpload) Fields(c *canon.Codec) { c.Bool(&u.Partial) }
 
 // A fate is what viewers have been shown of one upload.
 type fate struct {
@@ -101,9 +99,9 @@ func (ch *channel) fateOf(u Upload, broadcast uint64) *fate {
 }
 
 // notePosition binds a position to the upload of the segment that a command has put there.
-func (ch *channel) notePosition(cmd *Command) {
+func (ch *channel) notePosition(cmd *segment) {
 	s := ch.slot(cmd.Position)
-	if cmd.beforeV5 || cmd.Upload.Sum == 0 || s == nil || s.source != cmd.Source && s.lease.header != cmd.Source {
+	if cmd.Upload.Sum == 0 || s == nil || s.source != cmd.Source && s.lease.header != cmd.Source {
 		return
 	}
 	s.file = cmd.Upload
@@ -111,9 +109,9 @@ func (ch *channel) notePosition(cmd *Command) {
 }
 
 // noteWhole runs Uploaded.
-func (ch *channel) noteWhole(cmd *Command) Result {
-	if f := ch.fateOf(cmd.Upload, cmd.Broadcast); f != nil {
-		f.hash, f.segments = cmd.UploadHash, cmd.Segments
+func (ch *channel) noteWhole(broadcast uint64, u Upload, hash uint64, segments uint32) Result {
+	if f := ch.fateOf(u, broadcast); f != nil {
+		f.hash, f.segments = hash, segments
 	}
 	return Result{}
 }
@@ -130,8 +128,8 @@ func (ch *channel) noteShown(s *slot) {
 }
 
 // repeated returns the fate of the upload that a command has again, if any. replay says that its file is being sent once more from the start.
-func (ch *channel) repeated(cmd *Command) (f *fate, replay bool) {
-	f = ch.senders.latest(func(f *fate) bool { return f.Upload == cmd.Upload && (f.hash == 0 || f.hash == cmd.UploadHash) })
+func (ch *channel) repeated(file *File) (f *fate, replay bool) {
+	f = ch.senders.latest(func(f *fate) bool { return f.Upload == file.Upload && (f.hash == 0 || f.hash == file.Hash) })
 	if f == nil || !f.first {
 		return f, false
 	}
@@ -156,10 +154,10 @@ func (ch *channel) freeable(u Upload) int {
 }
 
 // awaitHolder has the Start of a retry wait, as a Lease does, for another gateway that works on the positions which it would free.
-func (ch *channel) awaitHolder(now Time, cmd *Command) Result {
-	freed := ch.pending[ch.freeable(cmd.Upload):]
+func (ch *channel) awaitHolder(now Time, cmd *start) Result {
+	freed := ch.pending[ch.freeable(cmd.File.Upload):]
 	i := slices.IndexFunc(freed, func(s slot) bool { return s.holder != 0 && s.holder != cmd.Ingested.Clock })
-	if cmd.Sender.early || cmd.Upload.Sum == 0 || i < 0 || freed[i].holder == cmd.Displaces {
+	if cmd.File.Sum == 0 || i < 0 || freed[i].holder == cmd.Displaces {
 		return Result{}
 	}
 	return Result{Behind: freed[i].holder, At: freed[i].entry.Position, DueIn: freed[i].dueIn(now)}
@@ -175,10 +173,10 @@ func (f *fate) waitsIn(pending []slot) bool {
 }
 
 // recall answers the retry of an upload. The result is zero if the upload may yet be taken: it has no place, or one that can be freed.
-func (ch *channel) recall(cmd *Command) Result {
-	f, replay := ch.repeated(cmd)
+func (ch *channel) recall(file *File) Result {
+	f, replay := ch.repeated(file)
 	switch {
-	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(cmd.Upload)]):
+	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(file.Upload)]):
 		return Result{}
 	case f.gap && f == &ch.senders.fates[len(ch.senders.fates)-1]:
 		return Result{Refusal: ErrGap}
@@ -191,14 +189,14 @@ func (ch *channel) recall(cmd *Command) Result {
 }
 
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
-func (m *Machine) finish(ch *channel, cmd *Command) Result {
+func (m *Machine) finish(ch *channel, last Upload) Result {
 	run := ch.senders.run()
 	if ch.phase == ended {
 		return Result{}
 	} else if len(run) == 0 {
 		return Result{Refusal: ErrFenced}
 	}
-	newest, last := run[len(run)-1], cmd.Upload
+	newest := run[len(run)-1]
 	if last.Sum == 0 {
 		last = newest.Upload
 	}
@@ -208,5 +206,5 @@ func (m *Machine) finish(ch *channel, cmd *Command) Result {
 	case ch.sending(m.now) && (last.Number > newest.Number || newest.segments == 0):
 		return Result{Refusal: ErrOnItsWay}
 	}
-	return m.end(ch, &Command{Broadcast: ch.broadcast.Number, Position: ch.next()})
+	return m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Next: uint64(ch.next())})
 }

@@ -3,8 +3,6 @@ package playlist
 import (
 	"cmp"
 	"slices"
-
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // KeptHours is how many of a channel's hours on air are kept apart, beside the newest. Older ones are kept as one sum.
@@ -17,13 +15,6 @@ type Usage struct {
 	Ms, Price uint64
 }
 
-// Fields implements canon.Value.
-func (u *Usage) Fields(c *canon.Codec) {
-	canon.U32(c, &u.Hour)
-	canon.U64(c, &u.Ms)
-	canon.U64(c, &u.Price)
-}
-
 func (u *Usage) include(other Usage) { u.Ms, u.Price = u.Ms+other.Ms, u.Price+other.Price }
 
 // A History is all of a channel's usage. A copy of it never changes.
@@ -31,13 +22,6 @@ type History struct {
 	old, newest Usage
 	// closed only ever grows at its end. Wrong clocks may leave it out of order.
 	closed []Usage
-}
-
-// Fields implements canon.Value.
-func (h *History) Fields(c *canon.Codec) {
-	h.old.Fields(c)
-	h.newest.Fields(c)
-	canon.List(c, &h.closed, KeptHours)
 }
 
 // add counts a listing at the one moment when its position is decided.

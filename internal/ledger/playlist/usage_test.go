@@ -4,20 +4,24 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
 func TestEachListedPositionIsCountedOnce(t *testing.T) {
 	l := newLeader()
-	l.apply(startOf("news", "nonce"))
+	l.apply(newStart("news", "nonce"))
 	decide := func(hour uint32, listing Listing) {
 		cmd := l.openOf("news", 1, l.machine.channels["news"].shown.next(), "source", 1, 400)
-		cmd.Op, cmd.Listing, cmd.Until, cmd.Price = OpDecide, listing, l.machine.Now()+30_000, 500
-		other := cmd
-		other.Ingested.Clock, other.Checked = 2, true
-		l.commit(&Batch{Hour: hour, Commands: []Command{cmd, cmd, other}})
+		cmd = decideOf(cmd, listing, l.machine.Now()+30_000)
+		cmd.GetDecide().Price = 500
+		other := proto.CloneOf(cmd)
+		other.Clock, other.GetDecide().Checked = 2, true
+		l.commit(&pb.Batch{Hour: hour, Commands: []*pb.Command{cmd, cmd, other}})
 		l.restart(t)
 		l.elect(0, 0)
-		l.commit(&Batch{Hour: hour + 1, Commands: []Command{cmd}})
+		l.commit(&pb.Batch{Hour: hour + 1, Commands: []*pb.Command{cmd}})
 	}
 	hours := func() []Usage {
 		_, history := l.machine.Describe("news")

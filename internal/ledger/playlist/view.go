@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // Time is milliseconds on a group's replicated clock. The group's leader advances it.
@@ -25,20 +24,6 @@ type Entry struct {
 	Listing
 	// Until is when the holders may drop the bytes. The entry is out of the playlist once the clock has reached it.
 	Until Time
-}
-
-// Fields implements canon.Value.
-func (e *Entry) Fields(c *canon.Codec) {
-	e.fieldsV1(c)
-	e.details(c)
-}
-
-func (e *Entry) fieldsV1(c *canon.Codec) {
-	canon.U64(c, &e.Position)
-	canon.U32(c, &e.DurationMs)
-	c.Bool(&e.Discontinuity)
-	e.Listing.fieldsV1(c)
-	canon.U64(c, &e.Until)
 }
 
 // A View is what viewers see of a channel. It never changes once it is handed out.
@@ -84,10 +69,4 @@ type Broadcast struct {
 	Number uint64
 	// Next is the position of the broadcast's first segment.
 	Next proof.Position
-}
-
-// Fields implements canon.Value.
-func (b *Broadcast) Fields(c *canon.Codec) {
-	canon.U64(c, &b.Number)
-	canon.U64(c, &b.Next)
 }

@@ -3,8 +3,10 @@ package playlist
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A window is a View as a ledger node keeps it. A large network has a million entries, so they stay
@@ -14,7 +16,7 @@ type window struct {
 	// infos has one for each entry, of which the first few are removed.
 	infos   []entryInfo
 	removed int
-	// encoded ends with those entries. What is before start is forgotten.
+	// encoded ends with those entries, each as a field of a pb.Change. What is before start is forgotten.
 	encoded []byte
 	start   int
 	// frozen says that a snapshot may be reading encoded, so it must not be moved in place.
@@ -43,7 +45,7 @@ func (s *window) add(e *Entry, source proof.Hash) {
 		s.makeRoom(int(s.infos[n-1].bytes))
 	}
 	before := len(s.encoded)
-	s.encoded = canon.Append(s.encoded, e)
+	s.encoded = appendMessage(s.encoded, &pb.Change{Entries: []*pb.Entry{e.proto()}})
 	s.infos = append(s.infos, entryInfo{e.Until, e.DurationMs, uint32(len(s.encoded) - before), e.Discontinuity, e.Gap(), source})
 	if s.nextDate = 0; e.Time != 0 {
 		s.nextDate = e.Time + uint64(e.DurationMs)
@@ -84,54 +86,33 @@ func (s *window) from(p proof.Position) []byte {
 }
 
 func (s *window) entry(p proof.Position) *Entry {
-	e := new(Entry)
-	if err := canon.Unmarshal(s.from(p)[:s.infos[p-s.oldest()].bytes], e); err != nil {
+	var one pb.Change
+	if err := proto.Unmarshal(s.from(p)[:s.infos[p-s.oldest()].bytes], &one); err != nil {
 		panic(err) // add encoded it.
 	}
-	return e
+	return new(entryOf(one.Entries[0]))
 }
 
-// A delta encodes as the Change for a receiver that has every position before next. It cannot be decoded.
-type delta struct {
-	*window
-	next proof.Position
+// change encodes the Change for a receiver that has every position before next.
+func (s *window) change(next proof.Position) []byte {
+	from := min(max(next, s.oldest()), s.next())
+	entries := s.from(from)
+	const headerBytes = 128
+	return append(appendMessage(make([]byte, 0, headerBytes+len(entries)), &pb.Change{
+		Revision: s.revision, First: uint64(s.first), Discontinuities: s.discontinuities, Ladder: LadderProto(s.ladder),
+		Ended: s.ended, Broadcast: s.broadcast, Oldest: uint64(s.oldest()), From: uint64(from),
+	}), entries...)
 }
 
-func (x *delta) Fields(c *canon.Codec) {
-	b := bounds{x.viewHeader, x.oldest(), min(max(x.next, x.oldest()), x.window.next())}
-	count := uint32(x.window.next() - b.from)
-	b.Fields(c)
-	canon.U32(c, &count)
-	c.Fixed(x.from(b.from))
-}
-
-// Fields handles a whole Change, and then the sources of the listed entries.
-func (s *window) Fields(c *canon.Codec) {
-	if !c.Decoding() {
-		(&delta{window: s}).Fields(c)
-		count := uint32(len(s.listed()))
-		canon.U32(c, &count)
-		for i := range s.listed() {
-			s.listed()[i].source.Fields(c)
-		}
-		return
-	}
-	var whole Change
-	whole.Fields(c)
-	s.restore(c, &whole)
-}
-
-// restore decodes the sources that follow a whole Change.
-func (s *window) restore(c *canon.Codec, whole *Change) {
-	var sources []proof.Hash
-	canon.List(c, &sources, MaxEntries)
+// restore fills the window from a Change with every entry, and the sources of those that are listed. It reports whether they fit together.
+func (s *window) restore(whole *Change, sources []proof.Hash) bool {
 	v, ok := whole.Merge(nil)
-	ok = ok && len(sources) == len(v.Entries)
-	if c.Require(ok); !ok {
-		return
+	if !ok || len(sources) != len(v.Entries) {
+		return false
 	}
 	*s = window{viewHeader: whole.viewHeader, removed: len(v.Removed)}
 	for i, source := range append(make([]proof.Hash, s.removed), sources...) {
 		s.add(&v.kept[i], source)
 	}
+	return true
 }

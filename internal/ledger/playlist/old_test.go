@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/proof/canon"
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 )
 
 // The released build wrote a log, and the snapshot after it. Gateway 2 listed position 1 after gateway 1 had opened it.
@@ -31,9 +31,7 @@ func TestTheReleasedLogAndSnapshotAgree(t *testing.T) {
 			entry, err := hex.DecodeString(line)
 			require.NoError(t, err)
 			entry[0] = version
-			var b Batch
-			require.NoError(t, canon.Unmarshal(entry, &b))
-			replayed.Apply(&b)
+			replayed.replay(t, entry)
 		}
 		require.Equal(t, restored.Snapshot(), replayed.Snapshot())
 	}
@@ -54,9 +52,14 @@ func TestALogOfVersion4ReplaysToEachOfItsSnapshots(t *testing.T) {
 	replay(t, "testdata/released-21d8135.gz")
 }
 
-// 13baf367 did the same with its transcripts of uploaders, which it knew by their numbers.
-func TestAFirstLogOfVersion5ReplaysToEachOfItsSnapshots(t *testing.T) {
-	replay(t, "testdata/released-13baf367.gz")
+// 0855db6f did the same with its own. It also replayed random logs that go from version 2, 3 or 4 up to version 5.
+func TestALogOfVersion5ReplaysToEachOfItsSnapshots(t *testing.T) {
+	replay(t, "testdata/released-0855db6f.gz")
+}
+
+func (m *Machine) replay(t *testing.T, entry []byte) {
+	_, err := m.ApplyEntry(entry)
+	require.NoError(t, err)
 }
 
 func replay(t *testing.T, path string) {
@@ -77,23 +80,46 @@ func replay(t *testing.T, path string) {
 		data, err := hex.DecodeString(value)
 		require.NoError(t, err)
 		if kind == "entry" {
-			var b Batch
-			require.NoError(t, canon.Unmarshal(data, &b))
-			replayed.Apply(&b)
+			replayed.replay(t, data)
 			continue
 		}
 		restored := NewMachine()
 		require.NoError(t, restored.Restore(data))
 		require.Equal(t, restored.Snapshot(), replayed.Snapshot(), transcript)
+
+		// The upgrade gives a state that the new snapshot holds whole.
+		upgraded := &leader{machine: restored, epoch: restored.epoch}
+		upgraded.elect(0, 0)
+		twin := upgraded.twin(t)
+		require.Equal(t, upgraded.wait(Deadline.Milliseconds()), twin.wait(Deadline.Milliseconds()), transcript)
+		require.Equal(t, upgraded.machine.Snapshot(), twin.machine.Snapshot(), transcript)
 	}
 	require.NotNil(t, replayed)
 }
 
 func TestALaterLogIsRefused(t *testing.T) {
-	entry := canon.Marshal(new(Batch))
-	require.NoError(t, canon.Unmarshal(entry, new(Batch)))
+	m := NewMachine()
+	entry := Encode(&pb.Batch{Version: Version})
+	m.replay(t, entry)
 	entry[0]++
-	require.Error(t, canon.Unmarshal(entry, new(Batch)))
+	for _, later := range [][]byte{entry, Encode(&pb.Batch{Version: Version + 1})} {
+		_, err := m.ApplyEntry(later)
+		require.ErrorContains(t, err, "this build")
+	}
+}
+
+func TestABroadcastFromBeforeThereWereBarsOutlivesTheOrdersOfThatTimeAndEndsAtANewOne(t *testing.T) {
+	snapshot, err := os.ReadFile("testdata/released-19020d4.snapshot")
+	require.NoError(t, err)
+	l := &leader{machine: NewMachine(), real: 1500}
+	require.NoError(t, l.machine.Restore(snapshot))
+	l.elect(0, 0)
+	l.apply(newBar("c", Bar{Ends: 2}))
+	l.restart(t)
+	require.Equal(t, "listed gw1", l.play(t, strings.Fields("list 1 2 c age=1500")))
+	require.False(t, l.machine.View("c").Ended)
+	l.apply(newBar("c", Bar{Ends: 3, Fresh: true}))
+	require.True(t, l.machine.View("c").Ended)
 }
 
 // 19020d4 wrote this log, in which a broadcast replaces another, and the snapshot after it.
@@ -105,9 +131,8 @@ func TestReplicasAgreeOnRevisionsWhereverTheirOldSnapshotsWere(t *testing.T) {
 	for i, line := range lines {
 		data, err := hex.DecodeString(line)
 		require.NoError(t, err)
-		if b := new(Batch); i < len(lines)-1 {
-			require.NoError(t, canon.Unmarshal(data, b))
-			replayed.Apply(b)
+		if i < len(lines)-1 {
+			replayed.replay(t, data)
 		} else {
 			require.NoError(t, restored.Restore(data))
 		}
