@@ -18,7 +18,7 @@ func (n *network) inspect() *tombolav1.InspectResponse {
 	n.t.Helper()
 	state, err := n.Admin.Inspect(bounded(n.t), &tombolav1.InspectRequest{Books: true})
 	require.NoError(n.t, err)
-	total, paid, won := state.Burnt, uint64(0), uint64(0)
+	total, paid, won := state.Burnt+state.Fund.Balance+state.Fund.Withdrawn, uint64(0), uint64(0)
 	for _, a := range state.Accounts {
 		total, paid = total+a.Deposit+a.Reserve+a.Escrow+a.Unlocking+a.Withdrawn, paid+a.Paid
 	}

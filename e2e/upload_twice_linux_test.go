@@ -9,14 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 // startHeldUpload gives the first gateway's workers all of an upload, and so they earn their pay. send sends it again, and returns the status, as answer does for the first time.
 func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.Node) int, answer chan int) {
-	n, engine := startWithHeldEngine(t)
+	n, engine := startWithSureWins(t)
 	path := "/live/" + n.addAccount("retried", plenty).StreamKey("retried") + "/0.ts"
 	piece, _ := filler.Source(1, 0, 20<<10, 2000)
 	held, send = engine.hold("retried"), func(g *cluster.Node) int {
@@ -51,20 +51,28 @@ func TestUploadIsBoughtOnceThoughItIsSentAgainWhileItsGatewayWorksOnIt(t *testin
 	require.Equal(t, send(n.Gateways[0]), status)
 }
 
-// See journal/upload-bought-twice-after-a-pause.md.
-func TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testing.T) {
+func TestUploadIsChargedOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testing.T) {
 	t.Parallel()
-	const symptom = "the retry was bought too"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n, held, send, _ := startHeldUpload(t)
 	first, second := n.Gateways[0], n.Gateways[1]
+	require.NoError(t, n.FillFund(bounded(t), plenty))
 	first.Pause()
-	defer first.Resume()
 	held.open()
-	eventually(t, "the retry to be answered", func() bool { status := send(second); return status == http.StatusOK || status == http.StatusGone })
-	require.Zero(t, n.attempts(second, "first"), symptom)
+	var status int
+	eventually(t, "the retry to be answered", func() bool { status = send(second); return status == http.StatusOK || status == http.StatusGone })
+	first.Resume()
+
+	prizes, state := n.prizesOf("retried"), n.inspect()
+	require.NotEmpty(t, prizes[tombolav1.Book_CHARGE_REFUNDED], "the first gateway's workers are paid")
+	require.Equal(t, status == http.StatusOK, len(prizes[tombolav1.Book_CHARGE_CHARGED]) > 0)
+	lister := state.Gateways[slices.IndexFunc(state.Gateways, func(g *tombolav1.Gateway) bool { return g.Name == second.Name })]
+	left := uint64(plenty)
+	for _, b := range prizes[tombolav1.Book_CHARGE_CHARGED] {
+		require.Equal(t, lister.Run, b.Run, "the gateway that did not list it charged it too")
+		left -= b.Prize
+	}
+	account := n.accountNamed("retried")
+	require.Equal(t, left, account.Deposit+account.Escrow+account.Owed)
 }
 
 func TestAnUploadThatItsOwnRetryHasOvertakenIsNotToldThatItWasReplaced(t *testing.T) {

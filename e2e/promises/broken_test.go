@@ -163,6 +163,17 @@ var brokenBuilds = []brokenBuild{{
 		File: "internal/gateway/pipeline/process.go", Old: "entry, renditions, err := p.list(",
 		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, renditions, err := p.list(",
 	}},
+}, {
+	"P10 a gateway charges its gaps and none of its listings, and the ledger owes each refund twice", "paid-gaps",
+	[]string{
+		"P10, an account bears a prize only for a listed job, or for its own sender's waste", "P10, the fund bears no prize for a listed job",
+		"P10, every other prize is repaid or owed, once",
+	},
+	[]mutant.Edit{
+		{File: "internal/gateway/pipeline/billing.go", Old: "p.chargeForGap(t, err, abandoned))", New: "charged)"},
+		{File: "internal/gateway/pipeline/billing.go", Old: "listed, others)", New: "listed[:0], others)"},
+		{File: "internal/ledger/money/fund.go", Old: "a.Owed += b.Prize", New: "a.Owed += 2 * b.Prize"},
+	},
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
@@ -189,6 +200,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
+		"paid-gaps": "", "fund-drain": "",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

@@ -31,6 +31,9 @@ func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account
 	if err := c.AddAccounts(ctx, account); err != nil {
 		return nil, err
 	}
+	if err := c.FillFund(ctx, 1_000_000_000); err != nil {
+		return nil, err
+	}
 	operators := []*cluster.Operator{{Name: "alder"}, {Name: "birch"}, {Name: "cedar"}}
 	for i, worker := range c.Workers {
 		o := operators[i%len(operators)]

@@ -95,7 +95,7 @@ func (h *Host) inspectOften(ctx context.Context) {
 	}
 }
 
-// settle waits until the books of the load have been drawn and paid, or the scenario's timeout passes.
+// settle waits until the books of the load have been drawn, paid and refunded, or the scenario's timeout passes.
 func (h *Host) settle(ctx context.Context) error {
 	first, err := h.inspect(ctx)
 	if err != nil {
@@ -124,7 +124,10 @@ func (h *Host) settle(ctx context.Context) error {
 			claimsFrom = e.Ledger.Round
 		}
 		e.Settled = !unpaid || e.Ledger.Round >= max(lastDraw, claimsFrom)+redeemRounds
-		e.Final = e.Settled || e.Sent >= deadline
+		refunding := slices.ContainsFunc(e.Ledger.Books, func(b *tombolav1.Book) bool {
+			return b.Payment != nil && b.Draw <= lastDraw && (b.Charge == tombolav1.Book_CHARGE_OPEN || b.Charge == tombolav1.Book_CHARGE_FLAGGED)
+		})
+		e.Final = e.Settled && !refunding || e.Sent >= deadline
 		if h.record.Write(e); e.Final {
 			break
 		}

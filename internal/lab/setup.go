@@ -138,6 +138,7 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 	run := &record.Run{
 		Scenario: plan.Name, Network: c.Network.Key, Warmup: plan.Warmup, Duration: plan.Duration,
 		Ladder: plan.Settings.Renditions(), CheckPercent: plan.Settings.CheckPercent,
+		Fund:     plan.Network.Fund,
 		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger),
 	}
 	var errs []error
@@ -205,6 +206,9 @@ func (s *Setup) register(ctx context.Context, run *record.Run) error {
 		o.Workers = append(o.Workers, n)
 	}
 	if err := s.Cluster.AddOperators(ctx, operators...); err != nil {
+		return err
+	}
+	if err := s.Cluster.FillFund(ctx, run.Fund); err != nil {
 		return err
 	}
 	return s.Cluster.AddAccounts(ctx, accounts...)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -100,6 +101,11 @@ func (f *Fleet) Listed(seg *Segment) {
 // Unlisted says that the segment has become a gap.
 func (f *Fleet) Unlisted(seg *Segment) {
 	f.leave(func() { f.scheduler.Unlisted(&seg.Segment) })
+}
+
+// Bill says who bears the segment's tickets: the account those of the renditions that were listed, and as given for the others.
+func (f *Fleet) Bill(seg *Segment, listed []string, others v1.Book_Charge) {
+	f.leave(func() { f.scheduler.Bill(&seg.Segment, listed, others) })
 }
 
 // Review comes before each try to list a segment, and reports whether it was taken back to have some outputs checked.

@@ -17,6 +17,8 @@ const voidRounds = ticket.WorkerMargin + 1
 type cover struct {
 	work.Debt
 	pool
+	// earned says that its result has come, so the network's fund may advance what the account lacks.
+	earned bool
 }
 
 // SetAside covers these debts, and no others.
@@ -50,6 +52,9 @@ func (p *Payer) Repay(d work.Debt) *work.Pay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.covers[d]
+	if c != nil {
+		c.earned = true
+	}
 	if c == nil || len(c.books) == 0 {
 		return p.issue(d.Account, d.Rerun, d.Price, d.First.Worker, d.First.Job)
 	}
@@ -66,9 +71,13 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 		} else if c.dry() || len(c.books) > 0 && !p.ending(c.books[0]) {
 			continue
 		}
-		covers, orders = append(covers, c), append(orders, &v1.BuyBooksRequest_Order{
+		order := &v1.BuyBooksRequest_Order{
 			Id: p.newID(), Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
-		})
+		}
+		if c.earned {
+			order.LateWorker = c.First.Worker[:]
+		}
+		covers, orders = append(covers, c), append(orders, order)
 	}
 	return covers, orders
 }

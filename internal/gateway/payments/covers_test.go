@@ -2,6 +2,8 @@ package payments
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,4 +76,19 @@ func TestATicketWaitsForItsCoverOnlyUntilItsDrawIsNear(t *testing.T) {
 	s.sell()
 	require.False(t, s.MayVoid(debt, s.round+voidRounds+1))
 	require.True(t, s.MayVoid(debt, s.round+voidRounds))
+}
+
+func TestTheFundIsAskedOnlyForAResultThatHasCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newShop(0)
+		s.networkFund = 1e9
+		s.SetAside([]work.Debt{debt})
+		s.sell()
+		require.EqualValues(t, 1e9, s.networkFund)
+		require.Nil(t, s.Repay(debt))
+		time.Sleep(askAgainAfter)
+		s.sell()
+		require.Equal(t, debt.Price, s.Repay(debt).Ticket.Size)
+		require.Equal(t, 1e9-debt.Price, s.networkFund)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -22,13 +23,46 @@ var lodgeWaits = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tombola_gateway_lodge_waits_total", Help: "Segments that were ready before the ledger had their tickets.",
 })
 
+var billed = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "tombola_gateway_billed_total", Help: "The value of tickets, by who bears them: charged to their accounts, refunded, or flagged for staff's approval.",
+}, []string{"charge"})
+
+var billedAs = map[v1.Book_Charge]prometheus.Counter{
+	v1.Book_CHARGE_CHARGED: billed.WithLabelValues("charged"),
+	v1.Book_CHARGE_FLAGGED: billed.WithLabelValues("flagged"),
+	v1.Book_CHARGE_OPEN:    billed.WithLabelValues("refunded"),
+}
+
 type stub struct {
 	*ticket.Ticket
 	// A void ticket is neither lodged nor waited for.
 	void bool
 }
 
+// A charge says who bears the part of a ticket that is not void.
+type charge struct {
+	*v1.Stub
+	kind v1.Book_Charge
+}
+
+// Charge implements scheduler.Payer. The ledger refunds a ticket of which it hears nothing, so only charges and flags are sent.
+func (p *Payer) Charge(tickets []*work.Pay, kind v1.Book_Charge) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, pay := range tickets {
+		t, stands := &pay.Ticket, pay.Ticket.Size
+		if b := p.books[t.Book]; b != nil {
+			stands -= b.voided[t.Offset]
+		}
+		billedAs[kind].Add(float64(stands))
+		if stands > 0 && kind != v1.Book_CHARGE_OPEN {
+			p.charges = append(p.charges, charge{&v1.Stub{Book: t.Book[:], Offset: uint64(t.Offset), Size: uint64(stands)}, kind})
+		}
+	}
+}
+
 // lodge gives the ledger a stub of each new ticket, so that a win outlives this process and its worker's disk.
+// Charges ride along. Listings wait for the stubs and not for the charges, so the stubs go first.
 func (p *Payer) lodge(ctx context.Context) (err error) {
 	batch := p.unlodged[:min(len(p.unlodged), money.MaxStubs)]
 	request, end := &v1.LodgeRequest{Run: p.incarnation[:]}, p.lodged+len(batch)
@@ -37,11 +71,35 @@ func (p *Payer) lodge(ctx context.Context) (err error) {
 			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
 		}
 	}
-	if len(request.Stubs) > 0 {
+	charges := p.charges[:min(len(p.charges), money.MaxStubs-len(request.Stubs))]
+	chargesEnd := p.charged + len(charges)
+	for _, c := range charges {
+		if c.kind == v1.Book_CHARGE_CHARGED {
+			request.Charges = append(request.Charges, c.Stub)
+		} else {
+			request.Flagged = append(request.Flagged, c.Stub)
+		}
+	}
+	if len(request.Stubs)+len(charges) > 0 {
 		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, request) })
 	}
-	if err == nil && end > p.lodged {
+	if err != nil {
+		return err
+	}
+	// A gateway that stops may have lodged these meanwhile.
+	if end > p.lodged {
 		p.unlodged, p.lodged = slices.Delete(p.unlodged, 0, end-p.lodged), end
+	}
+	if chargesEnd > p.charged {
+		p.charges, p.charged = slices.Delete(p.charges, 0, chargesEnd-p.charged), chargesEnd
+	}
+	return nil
+}
+
+// lodgeAll is for a gateway that stops.
+func (p *Payer) lodgeAll(ctx context.Context) (err error) {
+	for err == nil && len(p.unlodged)+len(p.charges) > 0 {
+		err = p.lodge(ctx)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-// Package payments holds one gateway incarnation's books: it buys them, issues their tickets, lodges those with the ledger, and reports the void ones.
+// Package payments holds one gateway incarnation's books: it buys them, issues their tickets, lodges and charges those with the ledger, and reports the void ones.
 package payments
 
 import (
@@ -59,6 +59,9 @@ type Payer struct {
 	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
 	unlodged []stub
 	lodged   int
+	// charges and charged are the same for charges.
+	charges []charge
+	charged int
 	// stopping ends buying, since nobody would close the books.
 	stopping       bool
 	issued, voided ticket.Amount

@@ -29,13 +29,15 @@ var need = Need{All: 499, One: 200, Jobs: 4}
 // A shop is a ledger that sells whatever is ordered while it has funds, and keeps what it is told.
 type shop struct {
 	*Payer
-	funds, reserve ticket.Amount
+	// networkFund pays for late results once the others are dry.
+	funds, reserve, networkFund ticket.Amount
 	// largestPrize, if set, is the most that it grants.
-	largestPrize ticket.Amount
-	sold         map[ticket.BookID]ticket.Book
-	voids        map[ticket.BookID][]ticket.Slice
-	stubs        map[ticket.Ticket]bool
-	largest      int
+	largestPrize     ticket.Amount
+	sold             map[ticket.BookID]ticket.Book
+	voids            map[ticket.BookID][]ticket.Slice
+	stubs            map[ticket.Ticket]bool
+	charges, flagged []*v1.Stub
+	largest          int
 	// cutOff fails reports, and paidOut makes their voids too late. unsettled is from the last that it took.
 	cutOff, paidOut bool
 	unsettled       uint64
@@ -58,6 +60,9 @@ func (s ledger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooks
 		if order.GetRerun() && s.funds < ticket.Amount(order.GetLeast()) {
 			funds = &s.reserve
 		}
+		if len(order.GetLateWorker()) > 0 && *funds < most {
+			funds = &s.networkFund
+		}
 		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(most, cmp.Or(s.largestPrize, most), *funds), Draw: ticket.Round(order.GetDraw())}
 		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast()), FromReserve: funds == &s.reserve}
 		if reply.Sales = append(reply.Sales, sale); !sale.GetNoFunds() {
@@ -71,6 +76,10 @@ func (s ledger) Lodge(_ context.Context, r *v1.LodgeRequest) (*v1.LodgeResponse,
 	if s.meanwhile != nil {
 		s.meanwhile()
 	}
+	if len(r.Stubs)+len(r.Charges)+len(r.Flagged) > money.MaxStubs {
+		return nil, io.ErrShortBuffer
+	}
+	s.charges, s.flagged = append(s.charges, r.Charges...), append(s.flagged, r.Flagged...)
 	for _, stub := range r.GetStubs() {
 		slice := ticket.Slice{Offset: ticket.Amount(stub.GetOffset()), Size: ticket.Amount(stub.GetSize())}
 		s.stubs[ticket.Ticket{Book: ticket.BookID(stub.GetBook()), Slice: slice, Worker: proof.Key(stub.GetWorker())}] = true

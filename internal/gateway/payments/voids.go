@@ -174,5 +174,5 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	}
 	var err error
 	p.unlocked(func() { err = p.Report(ctx, begin) })
-	return errors.Join(err, p.lodge(ctx))
+	return errors.Join(err, p.lodgeAll(ctx))
 }

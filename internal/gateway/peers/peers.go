@@ -31,6 +31,8 @@ const (
 	copyQuiet = 500 * time.Millisecond
 	// outage outlasts an election.
 	outage = 2500 * time.Millisecond
+	// calmAfter outlasts the backlog of a trouble, and the moves of its senders.
+	calmAfter = 10 * time.Second
 	// StartupGrace is how long a new gateway's lack of workers counts as passing.
 	StartupGrace = 10 * time.Second
 )
@@ -58,8 +60,10 @@ type Watch struct {
 	draining  atomic.Bool
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
-	failover              atomic.Pointer[failover]
-	backlogs              []backlog
+	// troubled is when this gateway last saw trouble in the network, as time since startedAt.
+	troubled atomic.Int64
+	failover atomic.Pointer[failover]
+	backlogs []backlog
 	// linked says that a playlist group has been reached since the start.
 	linked atomic.Bool
 	// settled has a channel for each playlist group, on which reads wait out an outage.
@@ -95,6 +99,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string
 		if own.Money && !slices.Contains(own.Groups, false) {
 			hadLedger = time.Now()
 		}
+		w.noteTrouble(&own, others)
 		// Workers take a moment to find a gateway that has just started.
 		hadWorkers = hadWorkers || own.Workers || !w.Starting()
 		own.Workers = own.Workers || !hadWorkers
@@ -146,6 +151,21 @@ func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Read
 	}
 	asks.Wait()
 	return slices.DeleteFunc(answers, func(r *vitals.Readiness) bool { return r == nil })
+}
+
+func (w *Watch) noteTrouble(own *vitals.Readiness, others []*v1.Gateway) {
+	silent := func(peer *v1.Gateway) bool {
+		return !peer.GetAbsent() && time.Since(w.Store.Heard(peer.GetName())) > splitSilence
+	}
+	if !own.Money || slices.Contains(own.Groups, false) || w.Playlists.Grace() > time.Second || slices.ContainsFunc(others, silent) {
+		w.troubled.Store(int64(time.Since(w.startedAt)))
+	}
+}
+
+// Calm reports whether the ledger and all gateways have been well for a while, as far as this one can tell.
+// Otherwise a sender that is late, or gives up, may only be answering their trouble.
+func (w *Watch) Calm() bool {
+	return !w.Draining() && time.Since(w.startedAt)-time.Duration(w.troubled.Load()) > calmAfter
 }
 
 // HeardMoney notes an answer of the money group.

@@ -49,7 +49,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
 		offer.Expires = time.Now().Add(lasts)
-		entry, err := t.claim.Decide(ctx, offer)
+		entry, err := t.decide(ctx, offer)
 		switch {
 		case errors.Is(err, playlist.ErrStale):
 			lasts *= 2 // Or a slow ledger would list nothing.
@@ -62,14 +62,27 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			<-timely.Done() // The other gateway may have outputs.
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
 			return entry, renditions, passing(err)
+		case !offer.Listing.Gap():
+			t.listing += retryEvery
 		}
 	}
+}
+
+func (t *transcoding) decide(ctx context.Context, offer playlink.Offer) (playlist.Entry, error) {
+	if !offer.Listing.Gap() {
+		defer t.timeListing(time.Now())
+	}
+	return t.claim.Decide(ctx, offer)
 }
 
 // offer makes a listing of renditions once their tickets are lodged and a second gateway holds their bytes. It is a gap if ctx ends first.
 func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendition) playlink.Offer {
 	offer := playlink.Offer{Uploads: uploads(t.source)}
-	if len(renditions) == 0 || p.Fleet.AwaitLodged(ctx, t.Tickets) != nil {
+	if len(renditions) == 0 {
+		return offer
+	}
+	defer t.timeListing(time.Now())
+	if p.Fleet.AwaitLodged(ctx, t.Tickets) != nil {
 		return offer
 	}
 	t.times.Lodged, offer.Price = time.Now(), price(renditions)
@@ -86,7 +99,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, blobs)
 		if copied(err == nil); err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
-			offer.Listing, offer.Until = listing, until
+			offer.Listing, offer.Until, t.offered = listing, until, append(t.offered, listing.Proof)
 			break
 		}
 	}

@@ -99,6 +99,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 
 // passTrailer checks a segment's end, and gives it to the workers once no other gateway can have the position.
 func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.Snapshot, read *reading) error {
+	t.age = time.Since(end.Trailer.Ingested)
 	src, err := p.checkSource(t.channel, t.in, end, read)
 	if err == nil {
 		err = p.checkInput(t, src)
@@ -150,6 +151,7 @@ func (p *Pipeline) giveUp(t *transcoding, cause error) {
 		p.Fleet.Abandon(&t.Segment)
 	} else {
 		p.closeEarly(t)
+		p.billUnfinished(t, cause)
 	}
 }
 
@@ -171,11 +173,11 @@ func (p *Pipeline) paidElsewhere(t *transcoding) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), checkEvery)
 	defer cancel()
 	view, err := p.Playlists.Read(ctx, t.Header.Channel, nil)
-	if err != nil || t.Header.Position < view.First || t.Header.Position >= view.Next() {
+	if err != nil {
 		return false
 	}
-	entry := &view.Entries[t.Header.Position-view.First]
-	return !entry.Gap() && entry.DurationMs >= t.input.Ms
+	entry := entryAt(view, t.Header.Position)
+	return entry != nil && !entry.Gap() && entry.DurationMs >= t.input.Ms
 }
 
 // closeEarly sends the workers a statement of the gateway's own for what they have had. They sign for that, are sampled as usual, and are paid its price.

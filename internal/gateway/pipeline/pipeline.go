@@ -44,6 +44,8 @@ type Pipeline struct {
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
+	// openBills counts the segments whose bills wait for their positions to show.
+	openBills atomic.Int64
 }
 
 var _ interface {
@@ -65,6 +67,8 @@ type channelState struct {
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
 	noted   atomic.Pointer[notedSegment]
+	// shown is a position before which the playlist is known to have shown all.
+	shown atomic.Uint64
 	// lastBound is the bound on its last segment's renditions.
 	lastBound atomic.Int64
 

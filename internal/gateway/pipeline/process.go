@@ -102,6 +102,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	}
 
 	entry, renditions, err := p.list(ctx, t, renditions)
+	p.billDecided(t, &entry, err, abandoned)
 	if err != nil {
 		return ingest.Result{}, err
 	}

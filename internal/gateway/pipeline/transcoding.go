@@ -25,6 +25,7 @@ var errWantsWhole = errors.New("the segment can be taken only whole")
 // A transcoding is a segment while the scheduler has it.
 type transcoding struct {
 	fleet.Segment
+	billing
 	in      *ingest.Segment
 	channel *registry.Channel
 	state   *channelState
@@ -53,7 +54,7 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if first.Trailer == nil {
 		err = p.checkHeader(channel, in)
 	} else if t.source, err = p.checkSource(channel, in, first, new(reading)); err == nil {
-		header = new(t.source.Source.Header())
+		header, t.age = new(t.source.Source.Header()), time.Since(t.source.Ingested)
 	}
 	if err != nil {
 		return nil, err

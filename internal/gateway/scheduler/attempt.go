@@ -69,7 +69,7 @@ type taskState uint8
 const (
 	running   taskState = iota
 	cancelled           // Its worker has yet to answer the cancel.
-	delivered           // Its output came before any cancel, and may be listed.
+	delivered           // Its output came before any cancel, or stands in for its replacement, and may be listed.
 	// A late output answered a cancel. It can accuse another, but vouches for none, since its worker chose the moment.
 	late
 	flawed // It has a receipt, but the bytes are malformed or did not come.

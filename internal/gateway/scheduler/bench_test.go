@@ -109,3 +109,5 @@ func BenchmarkScheduler(b *testing.B) {
 		})
 	}
 }
+
+func (*instantWorker) Charge([]*work.Pay, v1.Book_Charge) {}

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // A ledger decides segments that are done in turn, and takes a time over each. One that it reaches too late is a gap.
@@ -26,9 +26,9 @@ func withLedger(w *world) *ledger {
 		l.queue = slices.DeleteFunc(l.queue, func(o *outcome) bool {
 			switch {
 			case len(o.Outputs) == 0 || o.age(w.clock) >= gapAfter:
-				w.Unlisted(o.Segment)
+				w.lose(o.Segment)
 			case l.each < gapAfter && !w.clock.Before(l.freeAt):
-				w.Listed(o.Segment)
+				w.list(o.Segment)
 				l.freeAt = w.clock.Add(l.each)
 			default:
 				return false
@@ -47,7 +47,7 @@ func (w *world) listAfter(wait time.Duration) {
 		queue = slices.DeleteFunc(queue, func(o *outcome) bool {
 			due := o.age(w.clock) >= wait && !strings.HasPrefix(o.Header.Channel, "lost")
 			if due {
-				w.Listed(o.Segment)
+				w.list(o.Segment)
 			}
 			return due
 		})
@@ -97,17 +97,25 @@ func TestTroubleInWhichNothingIsListedCostsTheSegmentsInFlightAndProbes(t *testi
 	}
 }
 
-// Each listing lets more be bought. See journal/paid-for-and-not-listed.md.
+// chargedGaps is paidGaps for the tickets that an account bears.
+func chargedGaps(all []*outcome) (charged int) {
+	for _, o := range all {
+		bears := func(t *task) bool { return t.pay != nil && o.world.charges[t.pay] != v1.Book_CHARGE_OPEN }
+		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(bears) }) {
+			charged++
+		}
+	}
+	return charged
+}
+
 func TestTroubleInWhichSomeSegmentsAreListedStopsCostingGaps(t *testing.T) {
 	t.Parallel()
-	const channels, symptom = 40, "gaps went on being paid for"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
+	const channels = 40
 	w := warm(t, 20)
 	withLedger(w).each = 4 * segmentTime / channels
-	w.offer(channels, 20*time.Second, w.stream)
-	require.LessOrEqual(t, paidGaps(w.load(channels, time.Minute)), channels, symptom)
+	all := w.load(channels, 80*time.Second)
+	require.Positive(t, paidGaps(all), "workers are paid for gaps")
+	require.Zero(t, chargedGaps(all))
 }
 
 func TestChannelsWhoseListingsAreSlowAreBackSoonAfterAnOutage(t *testing.T) {
@@ -167,7 +175,7 @@ func TestLossesOfOneChannelOrAccountHoldNoOtherBack(t *testing.T) {
 		w := warm(t, 20)
 		w.decide = func(o *outcome) {
 			if o.Priority == 0 {
-				w.Listed(o.Segment)
+				w.list(o.Segment)
 			}
 		}
 		lose := func(channel int, _ ...func(*outcome)) *outcome {

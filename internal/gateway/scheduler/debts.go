@@ -18,6 +18,7 @@ type debt struct {
 	work.Debt
 	worker *Worker
 	task   work.TaskID
+	bill   *bill
 	needs  int
 	since  time.Time
 }
@@ -30,7 +31,7 @@ func (s *Scheduler) owe(t *task, needs int) {
 	first := cmp.Or(t.recalled, t.held())
 	if s.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		s.debts = append(s.debts, debt{t.debt(first), t.worker, t.id, needs, s.now})
+		s.debts = append(s.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, s.now})
 	}
 }
 
@@ -39,7 +40,7 @@ func (s *Scheduler) owe(t *task, needs int) {
 func (s *Scheduler) coverDebts() {
 	var debts []work.Debt
 	for _, d := range s.debts {
-		if d.needs == 0 {
+		if d.worker.onTime >= d.needs {
 			debts = append(debts, d.Debt)
 		}
 	}
@@ -78,6 +79,7 @@ func (s *Scheduler) payDebt(d debt, stopping bool) bool {
 	if pay == nil {
 		return false
 	}
+	s.addToBill(d.bill, pay)
 	if w.onTime -= d.needs; w.state < closing {
 		w.link.Queue(Send{Kind: work.KindRepay, Head: &work.Repay{Task: d.task, Pay: *pay}})
 	}

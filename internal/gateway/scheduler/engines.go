@@ -34,7 +34,7 @@ func (s *Scheduler) leaveStranded(jobs []*job, why purpose) bool {
 
 // setAside moves tasks on an engine that the job no longer uses to a closed job of their own.
 func (j *job) setAside(tasks ...*task) {
-	old := &job{seg: j.seg, profile: j.profile, engine: tasks[0].engine, hopeless: true, tasks: tasks}
+	old := &job{seg: j.seg, profile: j.profile, bill: j.bill, engine: tasks[0].engine, hopeless: true, tasks: tasks}
 	j.seg.allJobs = append(j.seg.allJobs, old)
 	for _, t := range tasks {
 		t.job = old

@@ -44,6 +44,9 @@ type world struct {
 	tickets                 []*work.Pay
 	rerun, void             map[*work.Pay]bool
 	trimmed                 map[*work.Pay]ticket.Amount
+	charges                 map[*work.Pay]v1.Book_Charge
+	// fundIsFull says that the network's fund pays an earned debt whose account is dry.
+	fundIsFull bool
 	// covers holds the debts that are set aside, and whether there was money for each. drawsNear says that no ticket can wait for that.
 	covers    map[work.Debt]bool
 	drawsNear bool
@@ -64,7 +67,7 @@ func newWorld(workers, referees int) *world { return seeded(1, workers, referees
 
 func seeded(seed uint64, workers, referees int) *world {
 	w := &world{clock: time.Unix(1e9, 0), noise: rand.New(rand.NewPCG(seed, 1)), rerun: map[*work.Pay]bool{}, void: map[*work.Pay]bool{}}
-	w.trimmed = map[*work.Pay]ticket.Amount{}
+	w.trimmed, w.charges = map[*work.Pay]ticket.Amount{}, map[*work.Pay]v1.Book_Charge{}
 	w.Scheduler = New(w, rand.NewPCG(seed, 2))
 	w.At(w.clock)
 	for i := range workers {
@@ -93,11 +96,13 @@ type highRolls struct{}
 
 func (highRolls) Uint64() uint64 { return math.MaxUint64 }
 
+func highDice() *rand.Rand { return rand.New(highRolls{}) }
+
 // alone is warm with one worker, whose jobs go to the referee only for a cause.
 func alone(t *testing.T) *world {
 	t.Helper()
 	w := warm(t, 1)
-	w.dice = rand.New(highRolls{})
+	w.dice = highDice()
 	return w
 }
 
@@ -119,7 +124,7 @@ func (w *world) SetAside(debts []work.Debt) {
 func (w *world) MayVoid(d work.Debt, _ ticket.Round) bool { return w.covers[d] || w.drawsNear }
 
 func (w *world) Repay(d work.Debt) *work.Pay {
-	if w.noBooks && !w.covers[d] {
+	if _, setAside := w.covers[d]; w.noBooks && !w.covers[d] && (!setAside || !w.fundIsFull) {
 		return nil
 	}
 	return w.ticket(d.Rerun, d.Price, d.First.Worker, d.First.Job)
@@ -169,7 +174,7 @@ func (w *world) act() {
 		if o.done, o.wait = true, seg.age(w.clock); w.decide != nil {
 			w.decide(o)
 		} else if !w.unlisted {
-			w.Listed(seg)
+			w.list(seg)
 		}
 	}
 }

@@ -47,6 +47,7 @@ type job struct {
 	engine string
 	id     proof.Hash
 	tasks  []*task
+	bill   *bill
 	// left says that it has left an engine on which it could not be checked.
 	left bool
 
@@ -64,6 +65,8 @@ type job struct {
 	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output.
 	// With noReferee another operator does, and that copy's link is ended.
 	unheard, noReferee bool
+	// crossed says that a result which crossed its cancel counts as a copy. Two of those are never paired.
+	crossed bool
 	// stranded counts the copies that had the trailer when their link ended, and that a later link may hand in.
 	stranded int
 

@@ -35,7 +35,9 @@ func (seg *Segment) firstPrice(rate ticket.Rate, profile proof.Profile) ticket.A
 
 // pay keeps checks out of the books of first tasks, where the gaps would give the sample away.
 func (s *Scheduler) pay(t *task, price ticket.Amount) *work.Pay {
-	return s.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
+	pay := s.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
+	s.addToBill(t.job.bill, pay)
+	return pay
 }
 
 // repay brings an attempt's pay to the price of the frames that were really sent. Only the difference is issued or made void.

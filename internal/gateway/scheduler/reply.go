@@ -70,6 +70,8 @@ func (s *Scheduler) Delivered(w *Worker, id work.TaskID, out *Output) {
 		s.takeFlawed(t)
 	case wasCancelled && w.Referee:
 		t.state = delivered // A referee gains nothing by choosing its moment.
+	case wasCancelled && t.mayStandIn():
+		s.takeCrossed(t)
 	case wasCancelled:
 		s.takeLate(t)
 	default:
@@ -169,6 +171,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 		w.load.Credit = 0
 		s.fail(w, fullFailure)
 	case w.Referee && cause == work.BadSource:
+		j.bill.damaged = true
 		s.payForDamage(j)
 		s.dismiss(j)
 	case w.Referee && engineFailed && j.engineFailures >= maxEngineFailures:

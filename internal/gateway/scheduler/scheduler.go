@@ -51,13 +51,15 @@ type Payer interface {
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	// Void voids what a ticket has beyond the price that stands.
 	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)
+	// Charge tells the ledger who bears those of the tickets that are not void.
+	Charge(tickets []*work.Pay, charge v1.Book_Charge)
 	// Voided says what has become of the void of a whole ticket: the ledger has yet to answer, or it came too late.
 	Voided(t *ticket.Ticket) (pending, stands bool)
 	// SetAside keeps the price of these debts, and of no others, from being spent.
 	SetAside(debts []work.Debt)
 	// MayVoid reports whether that has been done for a debt, or a ticket with that draw can wait no longer.
 	MayVoid(d work.Debt, draw ticket.Round) bool
-	// Repay is Issue for a debt.
+	// Repay is Issue for a debt that is earned. If its account is dry, the network's fund is asked for the price.
 	Repay(d work.Debt) *work.Pay
 }
 

@@ -130,9 +130,9 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 		seg.began = seg.began.Add(lateAfter)
 	}
 	seg.submittedAt, seg.checksAll = s.now, seg.Resent || s.now.Before(c.checkUntil)
-	jobs := make([]job, len(seg.Ladder))
+	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, check: seg.checksAll}
+		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], check: seg.checksAll}
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
 	s.segments, seg.allJobs = append(s.segments, seg), slices.Clip(seg.jobs)

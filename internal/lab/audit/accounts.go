@@ -84,6 +84,7 @@ func (a *audit) inspect(e *record.Inspection) {
 	a.mu.Unlock()
 	a.checkPayouts(e)
 	a.checkBalances(e)
+	a.checkRefunds(e)
 	a.passBooksOn(e)
 }
 
@@ -134,15 +135,19 @@ func (a *audit) checkBalances(e *record.Inspection) {
 			escrow[b.Account] += b.Prize
 		}
 	}
-	var paidIn, held, paid, refunded uint64
+	var held, paid, fromFund uint64
+	fund := ledger.Fund
+	paidIn, refunded := a.run.Fund, fund.GetForfeits()
 	for _, c := range ledger.Accounts {
 		equal(c.Name+"'s deposit, reserve, escrow, unlocking, paid and withdrawn",
-			c.Funded+c.Refunded, c.Deposit, c.Reserve, c.Escrow, c.Unlocking, c.Paid, c.Withdrawn)
+			c.Funded+c.Refunded+c.Repaid+c.Advanced, c.Deposit, c.Reserve, c.Escrow, c.Unlocking, c.Paid, c.Withdrawn)
 		if !a.sampled() || whole[c.Name] {
 			equal(c.Name+"'s open books against its escrow", c.Escrow, escrow[c.Name])
 		}
 		paidIn, paid, refunded = paidIn+c.Funded, paid+c.Paid, refunded+c.Refunded
+		fromFund += c.Repaid + c.Advanced
 	}
+	equal("the fund's balance, repayments and advances", a.run.Fund+fund.GetForfeits(), fund.GetBalance(), fromFund)
 	for _, o := range a.run.Operators {
 		paidIn += o.Funded
 	}

@@ -253,6 +253,9 @@ func (b *book) checkWinner() {
 		} else if winner == nil && !b.sampled() {
 			b.checkUnread()
 		}
+		if winner != nil || !b.sampled() {
+			b.checkCharge(winner)
+		}
 		void := slices.ContainsFunc(b.voids, func(v *tombolav1.Slice) bool { return v.Offset <= uint64(point) && uint64(point) < v.Offset+v.Size })
 		convicted, guilty := b.ledger.convicted[string(p.GetWorker())]
 		if guilty = guilty && convicted < p.GetRound(); b.breaks(paidToWinner, void || guilty) {

@@ -183,6 +183,7 @@ func (c *channel) checkSlot(s *slot) error {
 	for _, r := range s.attempts {
 		c.checkBan(s, r)
 		c.checkPrice(s, r)
+		c.noteUse(s, r)
 		c.passTicketOn(s, r)
 	}
 	return nil

@@ -35,6 +35,8 @@ type audit struct {
 	covered map[record.TaskKey]bool
 	// doubts has the right results that may not have been earned, and why.
 	doubts map[record.TaskKey]allowance
+	// uses has the tasks whose tickets were not surely for a listed job.
+	uses map[record.TaskKey]use
 	// quickest is, by rendition, the least time that any right result of an honest worker took.
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
@@ -58,7 +60,7 @@ func newAudit(run *record.Run) *audit {
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
 		disconnects: map[link][]record.Time{}, covered: map[record.TaskKey]bool{},
-		doubts: map[record.TaskKey]allowance{}, quickest: map[uint8]time.Duration{},
+		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
 	}
 	for i, w := range run.Workers {
 		a.workers[w.Key], a.isWorker[w.Name] = uint32(i), !w.Referee

@@ -38,6 +38,8 @@ type loggedTask struct {
 	at         record.Time
 	took       time.Duration
 	cancelled  bool
+	// answered says that it gave a right result. repaid marks the entry of results that stands for its new ticket.
+	answered, repaid bool
 }
 
 func newWorkLog() *workLog {
@@ -51,7 +53,11 @@ func (l *workLog) note(e record.Event) {
 		l.tasks[e.TaskKey] = &loggedTask{key: e.TaskKey, connection: connection{on, l.ended[on]}, channel: e.Channel, rendition: e.Rendition, at: e.At}
 	case *record.Reply:
 		if t := l.tasks[e.TaskKey]; t != nil && e.Quality == record.Right {
-			t.took, l.results = e.At-t.at, append(l.results, t)
+			t.took, t.answered, l.results = e.At-t.at, true, append(l.results, t)
+		}
+	case *record.Repay:
+		if t := l.tasks[e.TaskKey]; t != nil && t.answered {
+			l.results = append(l.results, &loggedTask{connection: connection{t.connection.link, l.ended[t.connection.link]}, repaid: true})
 		}
 	case *record.Cancel:
 		if t := l.tasks[e.TaskKey]; t != nil {
@@ -77,6 +83,10 @@ func (a *audit) readLog(l *workLog) {
 	defer a.mu.Unlock()
 	credit := map[connection]int{}
 	for _, t := range l.results {
+		if t.repaid { // An earlier late result that had to wait has taken its 20.
+			credit[t.connection] = max(0, credit[t.connection]-onTimePerLate)
+			continue
+		}
 		if quickest, ok := a.quickest[t.rendition]; a.run.Workers[t.key.Worker].Honest() && (!ok || t.took < quickest) {
 			a.quickest[t.rendition] = t.took
 		}

@@ -64,6 +64,8 @@ func (a *agent) cheat(source *validate.Expectation, c *plot, right []byte) ([]by
 		default:
 			meant.quality = record.Withheld
 		}
+	case scenario.Drain:
+		meant.held = a.drains(offer)
 	case scenario.Idle, scenario.Endless, scenario.Bluff:
 		meant.quality = record.Withheld
 	}

@@ -31,6 +31,8 @@ type taskName struct {
 type intent struct {
 	quality record.Quality
 	guessed bool
+	// held says that the result is sent only after its segment's deadline.
+	held bool
 }
 
 // Start implements engine.Engine. Filler gets the builtin engine's output, after its service times

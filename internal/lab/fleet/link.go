@@ -3,6 +3,7 @@ package fleet
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,8 @@ type link struct {
 	serials uint64
 	// recalled is the task of an earlier link that the worker is answering again, or 0.
 	recalled atomic.Uint64
+	// held has the ID of each task whose result the strategy Drain is holding back.
+	held sync.Map
 	// delayed is nil without a round trip.
 	delayed chan message
 	// trickle is nil except for the strategy Endless.
@@ -166,6 +169,9 @@ func (l *link) noteRepay(repay *work.Repay, now record.Time) {
 func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	l.overstate(head)
+	if l.holdBack(m) {
+		return nil
+	}
 	switch head := head.(type) {
 	case *work.Decline:
 		if l.agent.unanswered.Delete(l.key(head.ID)); !l.recalled.CompareAndSwap(uint64(head.ID), 0) {

@@ -30,6 +30,7 @@ type Report struct {
 	Work
 	Cheats   Cheats   `json:"cheats"`
 	Funds    Funds    `json:"funds"`
+	Refunds  Refunds  `json:"refunds"`
 	Overload Overload `json:"overload"`
 	Video    *Video   `json:"video,omitempty"`
 	Costs
@@ -98,7 +99,7 @@ func figures(dir string) (*Report, error) {
 	r := &Report{
 		Version: 1, Scenario: f.plan.Name, Seed: f.plan.Seed, Sample: max(1, f.run.Sample), tally: t, faults: f.faults,
 		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(), Packets: f.run.Packets,
-		Work: f.work(scenario.Scope{}), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
+		Work: f.work(scenario.Scope{}), Cheats: f.cheats(), Funds: f.funds(), Refunds: f.refunds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
 	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()

@@ -27,6 +27,10 @@ func CheckTargets(s *scenario.Scenario) error {
 	for name := range s.Workers {
 		blank.Cheats.Strategies[name] = new(CheatFigures)
 	}
+	blank.Refunds.Accounts = map[string]*RefundFigures{}
+	for name := range s.Accounts {
+		blank.Refunds.Accounts[name] = new(RefundFigures)
+	}
 	blank.Video = blankVideo(s)
 	blank.targets, blank.Scopes = s.Targets, map[string]*ScopeFigures{}
 	for key := range newScopeTallies(s) {
@@ -131,6 +135,9 @@ func (r *Report) Summarize(w io.Writer) {
 		r.DispatchMs.P50, r.DispatchMs.P99, r.ListingMs.P50, r.ListingMs.P99, r.LabLateMs.P99)
 	line("work", "ratio %v, pay ratio %v; %.3f declined, %.3f cancelled; a source was sent %.2f times",
 		r.WorkRatio, r.PayRatio, r.Declined, r.Cancelled, r.SourceCopies)
+	if f := r.Refunds; f.Paid > f.Charged {
+		line("refunds", "of %v paid, %v repaid, %v owed (%v unapproved) and %v pending", f.Paid, f.Repaid, f.Owed, f.Unapproved, f.Pending)
+	}
 	line("gateways", "%.2f cores, %v MB at most, %.0f channels a core", r.GatewayCores, r.GatewayPeakRSSMB, r.ChannelsPerGatewayCore)
 	line("others", "ledger %.2f cores, workers %.2f, audience %.2f; %d of %d viewer requests failed",
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)

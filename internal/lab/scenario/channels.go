@@ -176,3 +176,13 @@ func (p *Plan) planViewers() {
 		p.Viewers = append(p.Viewers, Viewer{i / renditions, i % renditions})
 	}
 }
+
+// AccountsOf returns the group of accounts that owns the channel with this index.
+func (s *Scenario) AccountsOf(channel int) string {
+	for _, name := range names(s.Channels) {
+		if channel -= s.Channels[name].Count; channel < 0 {
+			return s.Channels[name].Accounts
+		}
+	}
+	return ""
+}

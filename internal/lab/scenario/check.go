@@ -49,6 +49,8 @@ func (s *Scenario) check() error {
 		need(g.Slots.low >= 1 && g.Speed.low > 0, "workers.%s needs slots and speed above 0", name)
 		need(!g.Cores.set || g.Cores.low >= 1, "workers.%s.cores must be at least 1; null gives it one for each slot", name)
 		g.checkMisbehaviour(name, need)
+		_, owns := s.Accounts[g.Owns]
+		need(owns == (g.Strategy == Drain), "workers.%s: the strategy drain needs owns to name a group of accounts, and no other takes it", name)
 		need(slices.Contains(strategies, g.Strategy), "workers.%s.strategy: %q is not one of %v", name, g.Strategy, strategies)
 	}
 	for name, g := range s.Faults {

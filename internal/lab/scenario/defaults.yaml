@@ -20,6 +20,7 @@ network:
   gateway_cores: 0 # Each gateway's GOMAXPROCS, for gateways that share a machine. 0 is all of its cores.
   mtu: 1500        # The largest packet, where links are shaped. Fast links need 9000, or the lab falls behind.
   congestion: ""   # TCP's algorithm, such as cubic, which is Linux's default. Empty leaves it to the machine.
+  fund: 1000000000 # What the network's fund begins with.
   rules: {}        # Fields of the ledger's rules, such as round_ms and book_rounds.
 
 gateway: {}        # Goes into the gateway section of each gateway's config.
@@ -126,6 +127,7 @@ workers:
     rate: 0            # dist; 0 is the ledger's default.
     operators: 0       # Above 0, the group has this many operators to itself.
     strategy: honest
+    owns: ""           # The group of accounts for which the strategy drain makes gaps.
     share: 1           # How often a cheat takes its chance.
     from_s: null       # dist; a cheat is honest until then,
     after_jobs: 0      # and for this many jobs.

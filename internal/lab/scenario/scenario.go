@@ -52,6 +52,8 @@ type Network struct {
 	MTU int `yaml:"mtu"`
 	// Congestion is TCP's algorithm, such as cubic. Empty leaves it to the machine.
 	Congestion string `yaml:"congestion"`
+	// Fund is what the network's fund begins with.
+	Fund uint64 `yaml:"fund"`
 	// Rules has fields of the ledger's Rules message.
 	Rules map[string]any `yaml:"rules"`
 }
@@ -113,6 +115,7 @@ type Workers struct {
 	Rate        Dist     `yaml:"rate"`
 	Operators   int      `yaml:"operators"`
 	Strategy    Strategy `yaml:"strategy"`
+	Owns        string   `yaml:"owns"`
 	Share       float64  `yaml:"share"`
 	FromS       Dist     `yaml:"from_s"`
 	UntilS      Dist     `yaml:"until_s"`
@@ -143,9 +146,10 @@ const (
 	Timing     Strategy = "timing"
 	Boast      Strategy = "boast"
 	Squat      Strategy = "squat"
+	Drain      Strategy = "drain"
 )
 
-var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat}
+var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat, Drain}
 
 // Viewers watch channels. Each is a player, with a probe beside it.
 type Viewers struct {

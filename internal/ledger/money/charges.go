@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,13 +14,16 @@ import (
 )
 
 // An account pays every prize first. It bears one only if a gateway charges the winning ticket, which it does once the job is listed.
-// Any other prize is refunded. So a gateway that dies, freezes or loses a race needs no case here. See journal/decisions/money/fund.md.
+// Any other prize is refunded. So a gateway that dies, freezes or loses a race needs no case here. See journal/decisions/payments/fund.md.
 
 // fundPayer stands for the network's fund where an account's name is expected. No account has an empty name.
 const fundPayer = ""
 
 // ChargeRounds is how long after its payment a prize waits for its charge. The book is remembered at least that long.
-func ChargeRounds(r *pb.Rules) uint64 { return min(r.GetBookRounds(), r.GetReceiptRounds()) }
+func ChargeRounds(r *pb.Rules) uint64 {
+	const least = 10 * time.Second // A segment may take 6 s to be listed.
+	return min(max(r.BookRounds, roundsIn(r, least)), r.ReceiptRounds)
+}
 
 func (b *book) awaitsCharge() bool {
 	return b.State != pb.Book_STATE_RETURNED && (b.Charge == pb.Book_CHARGE_OPEN || b.Charge == pb.Book_CHARGE_FLAGGED)

@@ -1,0 +1,2 @@
+extends: ../../../scenarios/fund-drain.yaml
+duration_s: 16

@@ -1,0 +1,8 @@
+package fleet
+
+import (
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+func (freePayer) Charge([]*work.Pay, v1.Book_Charge) {}

@@ -1,0 +1,157 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file decides who bears a segment's tickets. See journal/decisions/payments/fund.md.
+//
+// The account bears what this gateway listed, and the waste that its sender surely caused. The network's fund bears what
+// was lost to a failure that no tenant can bring about. All else, such as a gap that slow workers made, could be
+// a tenant's doing: it is refunded too, but only once staff approve.
+
+const (
+	charged  = v1.Book_CHARGE_CHARGED
+	refunded = v1.Book_CHARGE_OPEN
+	flagged  = v1.Book_CHARGE_FLAGGED
+
+	// blamedDelay is how much of a segment's 6 s the network, or its sender, must have taken to be blamed for a gap.
+	blamedDelay = time.Second
+	// showWithin is how long a bill waits for its position to show in the playlist. That takes 6 s at most, but for an outage.
+	showWithin = time.Minute
+)
+
+// billing is what a transcoding remembers for its bill.
+type billing struct {
+	// age is how old the segment was when its end came.
+	age time.Duration
+	// offered has the proof of each listing that this gateway made of it.
+	offered []proof.Hash
+	// listing is how long its renditions have waited for the ledger and for a second gateway.
+	listing time.Duration
+}
+
+func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) }
+
+// billDecided is for a segment whose workers had its sender's trailer. The entry counts only if there is no error.
+func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error, abandoned bool) {
+	switch {
+	case err != nil || entry.Gap():
+		p.Fleet.Bill(&t.Segment, nil, p.chargeForGap(t, err, abandoned))
+	case !slices.Contains(t.offered, entry.Proof):
+		p.Fleet.Bill(&t.Segment, nil, refunded) // Only a gateway in trouble loses a position after its trailer.
+	case t.state.shown.CompareAndSwap(uint64(entry.Position), uint64(entry.Position)+1):
+		p.billListed(t, entry)
+	default:
+		// It may wait behind an undecided position, and a long outage would then take it away unseen.
+		p.onceShown(t, func(shown *playlist.Entry) {
+			if shown != nil || p.Peers.Draining() {
+				p.billListed(t, entry)
+			} else {
+				p.Fleet.Bill(&t.Segment, nil, flagged)
+			}
+		})
+	}
+}
+
+func (p *Pipeline) billListed(t *transcoding, entry *playlist.Entry) {
+	listed := make([]string, len(entry.Renditions))
+	for i, r := range entry.Renditions {
+		listed[i] = r.Name
+	}
+	others := flagged
+	if len(t.Outputs) < len(t.Ladder) && p.sleptThrough(t) {
+		others = refunded
+	}
+	p.Fleet.Bill(&t.Segment, listed, others)
+}
+
+func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Book_Charge {
+	if abandoned || t.listing > blamedDelay || p.sleptThrough(t) {
+		return refunded
+	}
+	// A gap that comes well before the deadline, though this gateway did not offer one, is of a broadcast that was ended or replaced.
+	early := time.Since(t.source.Ingested) < playlist.Deadline-blamedDelay
+	ended := errors.Is(err, playlist.ErrFenced) || err == nil && early && (len(t.offered) > 0 || t.lost())
+	sentLate := !t.in.Delegated && t.age > blamedDelay && !t.reopened
+	if (ended || sentLate) && p.calm(t) {
+		return charged
+	}
+	return flagged
+}
+
+// billUnfinished is for a segment that was closed early. Its sender bears it, unless some gateway lists the position after all.
+func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
+	if errors.Is(cause, errFull) || errors.Is(cause, errUnsure) || !p.calm(t) {
+		p.Fleet.Bill(&t.Segment, nil, flagged)
+		return
+	}
+	p.onceShown(t, func(shown *playlist.Entry) {
+		if shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms) && p.Peers.Calm() {
+			p.Fleet.Bill(&t.Segment, nil, charged)
+		} else {
+			p.Fleet.Bill(&t.Segment, nil, flagged)
+		}
+	})
+}
+
+func (p *Pipeline) sleptThrough(t *transcoding) bool {
+	return p.Channels.Slept(t.times.Leased, p.Awake()) > blamedDelay
+}
+
+// calm reports whether no trouble of the network's can be behind what the segment's sender did.
+func (p *Pipeline) calm(t *transcoding) bool { return p.Peers.Calm() && !t.claim.Lapsed() }
+
+func (t *transcoding) lost() bool {
+	select {
+	case <-t.claim.Lost():
+		return true
+	default:
+		return false
+	}
+}
+
+// onceShown calls bill, on a goroutine of its own, with the entry that viewers see at the segment's position.
+// That is nil if the position has left the playlist, if it does not show in time, or if the gateway stops.
+func (p *Pipeline) onceShown(t *transcoding, bill func(shown *playlist.Entry)) {
+	p.openBills.Add(1)
+	go func() {
+		defer p.openBills.Add(-1)
+		for began := time.Now(); time.Since(began) < showWithin && !p.Peers.Draining(); {
+			if view := p.readPast(t.Header); view != nil {
+				t.state.shown.Store(uint64(view.Next()))
+				bill(entryAt(view, t.Header.Position))
+				return
+			}
+		}
+		bill(nil)
+	}()
+}
+
+// readPast returns a playlist that has reached a position, or nil after a short wait.
+func (p *Pipeline) readPast(h *proof.Header) *playlist.View {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
+	if err != nil || view.Next() <= h.Position {
+		pace.Sleep(ctx, checkEvery)
+		return nil
+	}
+	return view
+}
+
+// entryAt returns nil for a position that the playlist does not show.
+func entryAt(view *playlist.View, position proof.Position) *playlist.Entry {
+	if position < view.First || position >= view.Next() {
+		return nil
+	}
+	return &view.Entries[position-view.First]
+}

@@ -1,0 +1,146 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+func (w *world) Charge(tickets []*work.Pay, charge v1.Book_Charge) {
+	for _, pay := range tickets {
+		if _, twice := w.charges[pay]; twice {
+			panic("a ticket was charged twice")
+		}
+		w.charges[pay] = charge
+	}
+}
+
+// list lists all of a segment's outputs, and bills it as a pipeline does.
+func (w *world) list(seg *Segment) {
+	var names []string
+	for _, out := range seg.Outputs {
+		names = append(names, out.Receipt.Job.Profile.Name)
+	}
+	w.Listed(seg)
+	w.Bill(seg, names, v1.Book_CHARGE_FLAGGED)
+}
+
+// lose makes a segment a gap by the network's fault.
+func (w *world) lose(seg *Segment) {
+	w.Unlisted(seg)
+	w.Bill(seg, nil, v1.Book_CHARGE_OPEN)
+}
+
+// charged sums what stands of the tickets that have a charge, from one on.
+func (w *world) charged(from int, charge v1.Book_Charge) (sum ticket.Amount) {
+	for _, pay := range w.tickets[from:] {
+		if w.charges[pay] == charge {
+			sum += w.stands(pay)
+		}
+	}
+	return sum
+}
+
+func TestEveryTicketOfAListedJobIsChargedWithItsChecksAndHedges(t *testing.T) {
+	w := warm(t, 20)
+	w.fleet[0].slow, w.fleet[1].slow, w.fleet[1].crosses = 8, 8, true
+	from := len(w.tickets)
+	all := w.offer(20, 20*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
+		return w.stream(channel, func(o *outcome) { o.lastMs = 1900 + 20*uint32(channel) })
+	})
+	w.run(segmentTime + gapAfter)
+	requireComplete(t, all...)
+	require.Positive(t, w.Counts.Tasks[purposeCheck])
+	require.Positive(t, w.Counts.Tasks[purposeHedge])
+	require.Equal(t, w.standing(from), w.charged(from, v1.Book_CHARGE_CHARGED))
+}
+
+func TestOnlyTheRenditionsThatAreListedAreCharged(t *testing.T) {
+	w := alone(t)
+	w.unlisted = true
+	from := len(w.tickets)
+	o := w.whole(0)
+	w.until(t, func() bool { return o.done })
+	require.Zero(t, w.charged(from, v1.Book_CHARGE_CHARGED), "nothing is charged before its listing")
+	w.Bill(o.Segment, []string{o.Ladder[1].Name}, v1.Book_CHARGE_FLAGGED)
+	require.Equal(t, o.Outputs[1].Price, w.charged(from, v1.Book_CHARGE_CHARGED))
+	require.Equal(t, w.standing(from)-o.Outputs[1].Price, w.charged(from, v1.Book_CHARGE_FLAGGED))
+}
+
+func TestTheNewTicketOfALateResultHasItsJobsCharge(t *testing.T) {
+	for _, charge := range []v1.Book_Charge{v1.Book_CHARGE_CHARGED, v1.Book_CHARGE_FLAGGED, v1.Book_CHARGE_OPEN} {
+		w := warm(t, 20)
+		w.unlisted = true
+		o, holder, task := w.silenced()
+		w.Disconnect(holder.Worker)
+		w.run(gapAfter)
+		w.Unlisted(o.Segment)
+		w.Bill(o.Segment, nil, charge)
+		from := len(w.tickets)
+		holder.running = nil
+		w.Connect(holder.Member, false, holder)
+		w.act()
+		holder.deliver(task)
+		holder.frozen = false
+		w.run(2 * time.Second)
+		require.Equal(t, task.Pay.Ticket.Size, w.charged(from, charge))
+	}
+}
+
+func TestADamagedSourceIsChargedThoughItIsAGap(t *testing.T) {
+	w := warm(t, 20)
+	w.decide = func(o *outcome) { w.lose(o.Segment) }
+	for _, f := range w.fleet {
+		f.answer = func(task *fakeTask) { task.decline = work.BadSource }
+	}
+	from := len(w.tickets)
+	w.whole(0)
+	w.run(gapAfter)
+	require.Positive(t, w.standing(from))
+	require.Equal(t, w.standing(from), w.charged(from, v1.Book_CHARGE_CHARGED))
+}
+
+// crossed has the only task of a job cancelled, and returns once the job has gone to others, who have yet to finish.
+func (w *world) crossed(t *testing.T, checkPercent uint32) (*outcome, *fakeWorker, *fakeTask) {
+	o := w.whole(0, func(o *outcome) { o.Ladder, o.CheckPercent = o.Ladder[:1], checkPercent })
+	holder, task := w.holder(o)
+	holder.frozen = true
+	w.until(t, func() bool { return !task.cancelled.IsZero() })
+	return o, holder, task
+}
+
+func TestResultThatCrossesItsCancelCountsAsACopy(t *testing.T) {
+	for checkPercent, copies := range map[uint32]ticket.Amount{0: 1, 100: 2} {
+		w := warm(t, 20)
+		w.dice = highDice()
+		from := len(w.tickets)
+		o, holder, task := w.crossed(t, checkPercent)
+		holder.deliver(task)
+		holder.frozen = false
+		w.run(gapAfter)
+		requireComplete(t, o)
+		require.Equal(t, copies*task.Pay.Ticket.Size, w.standing(from), "with %d%% checked", checkPercent)
+	}
+}
+
+// A cheat that waits for its cancel, and may know by then that a friend has the job, is caught as often as any other.
+func TestResultThatCrossesItsCancelIsSampledAgain(t *testing.T) {
+	const tries = 400
+	w, refereed := warm(t, 20), 0
+	for range tries {
+		w.everyWorker(func(f *fakeWorker) { f.failures, f.ejectedUntil = 0, time.Time{} })
+		o, holder, task := w.crossed(t, 0)
+		holder.deliver(task)
+		holder.frozen = false
+		w.until(t, func() bool { return o.done })
+		if o.jobs[0].verdict != nil {
+			refereed++
+		}
+	}
+	require.Greater(t, float64(refereed), tries*checkRate/2)
+}

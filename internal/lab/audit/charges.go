@@ -1,0 +1,140 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+// lateSender is the least that a sender must have held a segment up, if a gateway finds it over a second old.
+const lateSender = time.Second - transit
+
+// A use is what a task's tickets paid for.
+type use uint8
+
+const (
+	// listedJob covers the job's checks and hedges too.
+	listedJob use = iota
+	// networksWaste was neither listed by its gateway, nor lost by its sender.
+	networksWaste
+	// eitherUse is its own sender's waste, which a gateway in doubt may refund, or a use that the record does not show.
+	eitherUse
+)
+
+// ticketBits are those of a key that tell one task's tickets apart.
+const ticketBits = excessBit | extraBit | againBit
+
+func withoutTicketBits(key record.TaskKey) record.TaskKey {
+	key.Serial &^= ticketBits
+	return key
+}
+
+// noteUse keeps only the few that are not of listed jobs.
+func (c *channel) noteUse(s *slot, r *attempt) {
+	if u := c.useOf(s, r); u != listedJob {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.uses[withoutTicketBits(r.TaskKey)] = u
+	}
+}
+
+func (c *channel) useOf(s *slot, r *attempt) use {
+	seen := s.shown[r.Rendition]
+	toldGap := len(s.segments) == 1 && s.segments[0].Outcome == record.Gap
+	switch {
+	case len(s.segments) != 1: // Its sender vanished in it, or began another broadcast at its position.
+		return eitherUse
+	case seen == nil && !toldGap:
+		return eitherUse
+	case seen == nil || seen.Gap:
+		if c.senderWasted(s, r) {
+			return eitherUse
+		}
+		return networksWaste
+	case r.closed || !c.mayHaveListed(s, r, seen):
+		return networksWaste
+	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }):
+		return eitherUse
+	}
+	return listedJob
+}
+
+// senderWasted reports whether the sender of a slot's only segment may have kept it from being listed.
+func (c *channel) senderWasted(s *slot, r *attempt) bool {
+	e := s.segments[0]
+	return c.unsigned(e) || c.vanishedIn(s, r) != nil || c.foundDamaged(s, r.Rendition) || max(e.Sent-e.Due, e.Lag) > lateSender
+}
+
+// mayHaveListed reports whether an attempt's gateway can have had the listed bytes, and have run, before they were first seen.
+func (c *channel) mayHaveListed(s *slot, r *attempt, seen *sighting) bool {
+	if s.firstMade(seen) == record.Never {
+		return true
+	}
+	shown := seen.read.Received
+	return slices.ContainsFunc(s.attempts, func(o *attempt) bool {
+		if !o.gave(seen.Hash) || !c.sameIncarnation(o, r) || c.before(shown, o.reply.At) {
+			return false
+		}
+		return !slices.ContainsFunc(c.spans(c.run.Gateways[r.Gateway], "pause", "kill", "cut-off"), func(out span) bool {
+			return c.before(out.began+transit, o.reply.At) && c.before(shown, out.ended)
+		})
+	})
+}
+
+// checkCharge judges who bears the prize of a paid book. The winner is nil if no worker read its ticket.
+func (b *book) checkCharge(winner *issued) {
+	u, what := networksWaste, "a ticket that no worker read"
+	if winner != nil {
+		u, what = b.uses[withoutTicketBits(winner.TaskKey)], "the "+b.describe(winner)
+	}
+	switch b.last.Charge {
+	case tombolav1.Book_CHARGE_CHARGED:
+		// A hedge that was never read is charged with its job, and stands if its gateway dies before voiding it.
+		unreadHedge := winner == nil && slices.ContainsFunc(b.gateways(), func(gateway string) bool { return len(b.faults[gateway]) > 0 })
+		if b.breaks(chargedForCause, u == networksWaste && !unreadHedge) {
+			b.report(chargedForCause, "%s charged %s %d for %s, whose job that gateway did not list", b, b.last.Account, b.last.Prize, what)
+		}
+	case tombolav1.Book_CHARGE_REFUNDED, tombolav1.Book_CHARGE_FLAGGED:
+		if b.breaks(listingCharged, u == listedJob && winner.delivered) && !b.excuse(b.whyNotCharged(winner)) {
+			b.report(listingCharged, "%s has a prize of %d that is %s, though %s was listed", b, b.last.Prize, b.last.Charge, what)
+		}
+	}
+}
+
+// whyNotCharged allows for a gateway that failed between a listing and its charge.
+func (b *book) whyNotCharged(t *issued) allowance {
+	until := t.At + arrival + taskLife
+	if b.outOfTouch(b.run.Gateways[t.Gateway], t.At, until) {
+		return chargeLost
+	}
+	return none
+}
+
+// checkRefunds holds each account's refunds against its books. The ledger remembers every paid book of a run.
+func (a *audit) checkRefunds(e *record.Inspection) {
+	ledger, refunded := e.Ledger, map[string]uint64{}
+	for _, b := range ledger.Books {
+		switch {
+		case b.State != tombolav1.Book_STATE_PAID:
+		case b.Charge == tombolav1.Book_CHARGE_REFUNDED:
+			refunded[b.Account] += b.Prize
+		case b.Charge == tombolav1.Book_CHARGE_OPEN || b.Charge == tombolav1.Book_CHARGE_FLAGGED:
+			if a.breaks(refundedOnce, ledger.Round >= b.Payment.GetRound()+money.ChargeRounds(ledger.Rules)) {
+				a.report(refundedOnce, "book %.4x was paid in round %d, and is neither charged nor refunded in round %d", b.Id, b.Payment.GetRound(), ledger.Round)
+			}
+		}
+	}
+	for _, c := range ledger.Accounts {
+		if a.breaks(refundedOnce, c.Repaid+c.Owed+c.Denied != refunded[c.Name]) {
+			a.report(refundedOnce, "at %s, %s was repaid %d, owed %d and denied %d, but its refunded prizes add up to %d",
+				at(e.Received), c.Name, c.Repaid, c.Owed, c.Denied, refunded[c.Name])
+		}
+		// An advance that comes back between two rounds waits for the next.
+		if waits := c.Owed - c.Unapproved; a.breaks(refundedOnce, waits > 0 && ledger.Fund.GetBalance() > ledger.Fund.GetLimits().GetMaxAdvance()) {
+			a.report(refundedOnce, "at %s, %s is owed %d that is approved, though the fund has %d", at(e.Received), c.Name, waits, ledger.Fund.GetBalance())
+		}
+	}
+}
