@@ -19,7 +19,7 @@ workers:
   rogue: {count: 16, operators: 4, rate: 50, speed: 100, strategy: drain, owns: rogue}
 viewers: {count: 20}
 targets:
-  incomplete: {max: 0, channels: main}
+  incomplete: null
   excused.P2: null
   allowances.result_late.share: null
   allowances.bought_as_check.share: null

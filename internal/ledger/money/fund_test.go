@@ -40,9 +40,9 @@ func (w *world) mark(charge pb.Book_Charge, stubs ...*pb.Stub) int {
 	return len(l.Request.Charges) + len(l.Request.Flagged)
 }
 
-// win has a worker win a book of one ticket, which it returns.
-func (w *world) win(account, worker string, prize uint64) *pb.Stub {
-	only := stub(w.buy("g0", w.order(account, prize, prize)), worker, 0, prize)
+// win has worker w0 win a book of one ticket, which it returns.
+func (w *world) win(account string, prize uint64) *pb.Stub {
+	only := stub(w.buy("g0", w.order(account, prize, prize)), "w0", 0, prize)
 	w.lodge(only)
 	w.advance(1)
 	return only
@@ -50,9 +50,9 @@ func (w *world) win(account, worker string, prize uint64) *pb.Stub {
 
 func (w *world) awaitRefunds() { w.advance(money.ChargeRounds(w.rules)) }
 
-// requireRefunds takes what an account has been repaid, is owed, and of that is not approved.
-func (w *world) requireRefunds(account string, repaid, owed, unapproved uint64) {
-	a := w.account(account)
+// requireRefunds takes what account acme has been repaid, is owed, and of that is not approved.
+func (w *world) requireRefunds(repaid, owed, unapproved uint64) {
+	a := w.account("acme")
 	require.Equal(w, []uint64{repaid, owed, unapproved}, []uint64{a.Repaid, a.Owed, a.Unapproved})
 	checkFund(w, w.inspect())
 }
@@ -120,7 +120,7 @@ func TestAnAccountBearsOnlyThePrizesWhoseTicketsAreCharged(t *testing.T) {
 	require.Equal(t, uncharged, w.worker("w1").Won)
 	require.Equal(t, 40_000-uncharged, w.worker("w0").Won)
 	require.Equal(t, funds-w.worker("w0").Won, w.account("acme").Deposit)
-	w.requireRefunds("acme", uncharged, 0, 0)
+	w.requireRefunds(uncharged, 0, 0)
 	require.Empty(t, w.inspect().Books)
 }
 
@@ -128,12 +128,12 @@ func TestAChargeCountsUntilTheRefund(t *testing.T) {
 	for wait, repaid := range map[uint64]uint64{0: 0, money.ChargeRounds(fundRules()) - 1: 0, money.ChargeRounds(fundRules()): 1000} {
 		w := newWorld(t, fundRules())
 		w.fill(funds)
-		won := w.win("acme", "w0", 1000)
+		won := w.win("acme", 1000)
 		w.advance(wait)
 		w.mark(pb.Book_CHARGE_CHARGED, won, won)
 		w.mark(pb.Book_CHARGE_FLAGGED, won)
 		w.advance(3 * w.rules.ReceiptRounds)
-		w.requireRefunds("acme", repaid, 0, 0)
+		w.requireRefunds(repaid, 0, 0)
 	}
 }
 
@@ -141,13 +141,13 @@ func TestAChargeCountsForAPrizeThatIsHeld(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
 	conviction := w.convict("w0")
-	charged := w.win("acme", "w0", 1000)
-	w.win("acme", "w0", 300)
+	charged := w.win("acme", 1000)
+	w.win("acme", 300)
 	w.advance(w.rules.HoldRounds - 5)
 	w.mark(pb.Book_CHARGE_CHARGED, charged)
 	w.must(admin, &pb.OverturnRequest{Id: conviction.Id})
 	w.awaitRefunds()
-	w.requireRefunds("acme", 300, 0, 0)
+	w.requireRefunds(300, 0, 0)
 }
 
 func TestNoReadShowsAChargeBeforeItsDraw(t *testing.T) {
@@ -165,23 +165,23 @@ func TestOnlyABooksOwnRunCanChargeIt(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.must(gateway("g1"), start("g1"))
 	l := w.lodging()
-	l.Request.Run, l.Request.Charges = key("g1"), []*pb.Stub{w.win("acme", "w0", 1000)}
+	l.Request.Run, l.Request.Charges = key("g1"), []*pb.Stub{w.win("acme", 1000)}
 	w.refused(money.Invalid, gateway("g1"), l)
 }
 
 func TestAnEmptyFundOwesAndRepaysOnceItIsFilled(t *testing.T) {
 	w := newWorld(t, fundRules())
-	w.win("acme", "w0", 1000)
+	w.win("acme", 1000)
 	w.awaitRefunds()
-	w.requireRefunds("acme", 0, 1000, 0)
+	w.requireRefunds(0, 1000, 0)
 	w.refused(money.Unmet, as("acme"), &pb.WithdrawFundsRequest{RequestId: w.id(), Account: "acme", Deposit: funds - 999})
 
 	filling := &pb.UpdateFundRequest{RequestId: "invoice", Add: 400}
 	w.must(admin, filling)
 	w.must(admin, filling)
-	w.requireRefunds("acme", 400, 600, 0)
+	w.requireRefunds(400, 600, 0)
 	w.fill(1000)
-	w.requireRefunds("acme", 1000, 0, 0)
+	w.requireRefunds(1000, 0, 0)
 	require.EqualValues(t, funds, w.account("acme").Deposit)
 	w.refused(money.Unmet, admin, &pb.UpdateFundRequest{RequestId: w.id(), Withdraw: 401})
 	w.must(admin, &pb.UpdateFundRequest{RequestId: w.id(), Withdraw: 400})
@@ -190,7 +190,7 @@ func TestAnEmptyFundOwesAndRepaysOnceItIsFilled(t *testing.T) {
 func TestARefundGoesToTheBalanceThatPaid(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.addAccount("poor", 300, 5000)
-	w.win("poor", "w0", 300)
+	w.win("poor", 300)
 	order := w.order("poor", 1000, 1000)
 	order.Rerun = true
 	w.lodge(stub(w.buy("g0", order), "w0", 0, 1000))
@@ -204,42 +204,42 @@ func TestARefundGoesToTheBalanceThatPaid(t *testing.T) {
 func TestAFlaggedPrizeWaitsForStaff(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
-	w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", "w0", 1000))
+	w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", 1000))
 	w.advance(3 * w.rules.ReceiptRounds)
-	w.requireRefunds("acme", 0, 1000, 1000)
+	w.requireRefunds(0, 1000, 1000)
 
 	w.refused(money.Unmet, admin, &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "acme", Approve: 600, Deny: 401})
 	review := &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "acme", Approve: 300, Deny: 100}
 	w.must(admin, review)
 	w.must(admin, review)
-	w.requireRefunds("acme", 300, 600, 600)
+	w.requireRefunds(300, 600, 600)
 
 	w.must(admin, &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "acme", Trusted: new(true)})
-	w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", "w0", 1000))
+	w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", 1000))
 	w.awaitRefunds()
-	w.requireRefunds("acme", 1300, 600, 600)
+	w.requireRefunds(1300, 600, 600)
 }
 
 func TestADearWorkersPrizeIsRepaidAtTheFundsRateThoughItHasSinceAskedLess(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
 	w.must(as("op"), w.join("op", "w0", 800))
-	w.win("acme", "w0", 1000)
+	w.win("acme", 1000)
 	w.must(as("op"), w.join("op", "w0", 1))
 	w.awaitRefunds()
-	w.requireRefunds("acme", 250, 750, 750)
+	w.requireRefunds(250, 750, 750)
 }
 
 func TestRefundsBeyondAShareOfTheChargesWaitForStaff(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
 	w.limit(&pb.FundLimits{Allowance: new(uint64(500))})
-	w.mark(pb.Book_CHARGE_CHARGED, w.win("acme", "w0", 10_000))
+	w.mark(pb.Book_CHARGE_CHARGED, w.win("acme", 10_000))
 	for range 3 {
-		w.win("acme", "w0", 1000)
+		w.win("acme", 1000)
 		w.awaitRefunds()
 	}
-	w.requireRefunds("acme", 1500, 1500, 1500)
+	w.requireRefunds(1500, 1500, 1500)
 }
 
 func TestTheFundGetsTheShareOfABondForAPrizeThatItRefunds(t *testing.T) {
@@ -252,15 +252,15 @@ func TestTheFundGetsTheShareOfABondForAPrizeThatItRefunds(t *testing.T) {
 		rules.HoldRounds = test.holdRounds
 		w := newWorld(t, rules)
 		w.fill(funds)
-		w.mark(pb.Book_CHARGE_CHARGED, w.win("acme", "w0", bond/4))
-		w.win("acme", "w0", 3*bond/4)
+		w.mark(pb.Book_CHARGE_CHARGED, w.win("acme", bond/4))
+		w.win("acme", 3*bond/4)
 		w.advance(test.beforeConviction)
 		w.convict("w0")
 		require.EqualValues(t, bond/2, w.forfeit().Refunded, name)
 		require.EqualValues(t, bond/8, w.account("acme").Refunded, name)
 		require.EqualValues(t, 3*bond/8, w.inspect().Fund.Forfeits, name)
 		w.advance(3 * rules.ReceiptRounds)
-		w.requireRefunds("acme", 3*bond/4, 0, 0)
+		w.requireRefunds(3*bond/4, 0, 0)
 	}
 }
 
