@@ -97,7 +97,7 @@ func peerOf(ctx context.Context) identity.Peer { return ctx.Value(peerKey{}).(id
 func (s *service) handler() http.Handler {
 	options := connect.WithHandlerOptions(
 		connect.WithCompression("gzip", nil, nil), connect.WithCodec(knownFields{}),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.intercept)))
 	methods := http.NewServeMux()
 	methods.Handle(api.NewLedgerServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
@@ -117,7 +117,7 @@ func (s *service) handler() http.Handler {
 }
 
 // intercept checks the caller's role, and gives every error its code.
-func intercept(next connect.UnaryFunc) connect.UnaryFunc {
+func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		procedure := request.Spec().Procedure
 		method := path.Base(procedure)
@@ -127,6 +127,7 @@ func intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if role, roles := peerOf(ctx).Role, callers[procedure]; !slices.Contains(roles, role) {
 			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
 		} else if err = awaitTurn(ctx, procedure); err == nil {
+			s.awaitLeader(ctx, request.Header())
 			response, err = next(ctx, request)
 		}
 		if err == nil {

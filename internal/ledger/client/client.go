@@ -18,6 +18,10 @@ import (
 // LeaderHeader carries the leader's address in the answer of a node that does not lead.
 const LeaderHeader = "Tombola-Leader"
 
+// SilentHeader is set in every attempt of a call but the first. It names the nodes that have not answered the call, with spaces between.
+// A node that knows of no other leader waits a moment for one, so that the caller need not ask again and again.
+const SilentHeader = "Tombola-Silent"
+
 // A Client finds the leader, and retries each call until its context ends. A refusal comes
 // back at once, as a connect error. It fills in an empty request_id, and is safe for concurrent use.
 type Client struct {
@@ -48,12 +52,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	shuffled := func() []string {
 		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
 	}
-	r := &router{transport: transport, nodes: shuffled, calls: make(chan struct{}, maxCalls)}
-	if nodes := shuffled(); len(nodes) > 0 {
-		r.leader.Store(&nodes[0])
-		r.reader.Store(&nodes[0])
-	}
-	return &Client{tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...), transport, network}
+	return &Client{tombolav1connect.NewLedgerServiceClient(newRouter(transport, shuffled), "https://ledger", options()...), transport, network}
 }
 
 // Node returns a client that makes one attempt, at the node with this host:port.

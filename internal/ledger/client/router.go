@@ -6,12 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 )
@@ -25,6 +28,8 @@ const (
 	// Workers are thousands, and each node that one asks costs a handshake. So they sit out a brief stall or an election.
 	workerHedgeDelay = 1500 * time.Millisecond
 	workerPause      = maxPause
+	// All calls of a client share one budget for searching the nodes. The burst covers an election.
+	searchesPerSecond, searchBurst = 4, 16
 	// From this status on, the fault is the node's: it is stopping, slow or not the leader.
 	statusCancelled = 499
 	// net/http deadlocks when more requests wait for one HTTP/2 connection than it has streams.
@@ -39,22 +44,53 @@ type router struct {
 	transport http.RoundTripper
 	nodes     func() []string
 	calls     chan struct{}
+	searches  *rate.Limiter
 	// leader and reader are the nodes that last answered a call for the leader, and a poll.
 	leader, reader atomic.Pointer[string]
+}
+
+func newRouter(transport http.RoundTripper, nodes func() []string) *router {
+	r := &router{transport: transport, nodes: nodes, calls: make(chan struct{}, maxCalls), searches: rate.NewLimiter(searchesPerSecond, searchBurst)}
+	if all := nodes(); len(all) > 0 {
+		r.leader.Store(&all[0])
+		r.reader.Store(&all[0])
+	}
+	return r
 }
 
 type attempt struct {
 	node     string
 	response *http.Response
-	// err says why the node gave no answer, and hint whom it takes for the leader.
-	err  error
-	hint string
+	// err says why the call must go on. If the node has answered all the same, hint is whom it takes for the leader.
+	err      error
+	answered bool
+	hint     string
+}
+
+// A call is one request, with all of its attempts.
+type call struct {
+	*router
+	request *http.Request
+	header  http.Header
+	body    []byte
+	began   time.Time
+	// preferred is the router's leader or reader. wait is how long the next attempt has to itself, and pause the least after a failure.
+	preferred   *atomic.Pointer[string]
+	wait, pause time.Duration
+	timer       *time.Timer
+	ended       chan attempt
+	// open has the nodes that are being asked, and silent those that have given no answer since they were last asked.
+	open, silent map[string]bool
+	// known is what preferred held when it was last looked at. searched is the last node that was asked on no one's word.
+	known    *string
+	searched string
+	// retried is set from the first attempt on, and followed if a hint has been followed since the last pause.
+	retried, followed bool
 }
 
 // Do implements connect.HTTPClient.
 func (r *router) Do(request *http.Request) (*http.Response, error) {
-	nodes := r.nodes()
-	if len(nodes) == 0 {
+	if len(r.nodes()) == 0 {
 		return nil, errors.New("the network file names no ledger node")
 	}
 	body, err := readAll(request.Body)
@@ -67,73 +103,104 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
-	preferred, wait, pause := &r.leader, hedgeDelay, minPause
-	poll := request.URL.Path == tombolav1connect.LedgerServicePollProcedure
+	c := &call{
+		router: r, request: request, body: body, began: time.Now(), preferred: &r.leader, wait: hedgeDelay, pause: minPause,
+		header: request.Header.Clone(), // An attempt can outlast the call, and fence changes the original.
+		timer:  time.NewTimer(hedgeDelay), ended: make(chan attempt), open: map[string]bool{}, silent: map[string]bool{},
+	}
+	defer c.timer.Stop()
 	// The node that told of a draw has applied it, and so has the receipts of its lodged wins.
-	if poll || request.URL.Path == tombolav1connect.LedgerServiceRedeemProcedure {
-		preferred, wait, pause = &r.reader, workerHedgeDelay, workerPause
+	if c.isPoll() || request.URL.Path == tombolav1connect.LedgerServiceRedeemProcedure {
+		c.preferred, c.wait, c.pause = &r.reader, workerHedgeDelay, workerPause
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
+	return c.run(ctx)
+}
 
-	var (
-		began    = time.Now()
-		header   = request.Header.Clone() // An attempt can outlast the call, and fence changes the original.
-		first    = *preferred.Load()
-		cursor   = slices.Index(nodes, first)
-		open     = map[string]bool{}
-		ended    = make(chan attempt)
-		timer    = time.NewTimer(hedgeDelay)
-		cause    = first + " is silent"
-		followed string
-	)
-	defer timer.Stop()
-	ask := func(node string) {
-		open[node] = true
-		timer.Reset(wait)
-		wait = hedgeDelay
-		go func() {
-			select {
-			case ended <- r.try(ctx, node, request, header, body):
-			case <-ctx.Done():
-			}
-		}()
-	}
-	for ask(first); ; {
+func (c *call) isPoll() bool {
+	return c.request.URL.Path == tombolav1connect.LedgerServicePollProcedure
+}
+
+func (c *call) run(ctx context.Context) (*http.Response, error) {
+	c.known = c.preferred.Load()
+	c.searched = *c.known
+	cause := c.searched + " is silent"
+	for c.ask(ctx, c.searched); ; {
 		select {
 		case <-ctx.Done():
 			err := fmt.Errorf("no ledger node answered (%s): %w", cause, ctx.Err())
 			ctx.Value(outageKey{}).(*atomic.Pointer[error]).Store(&err)
 			return nil, err
-		case <-timer.C:
-			followed, nodes = "", r.nodes()
-			timer.Reset(maxPause) // If all are being asked, the network file may yet name another.
-			for range nodes {
-				if cursor = (cursor + 1) % len(nodes); !open[nodes[cursor]] {
-					ask(nodes[cursor])
-					break
-				}
-			}
-		case a := <-ended:
+		case <-c.timer.C:
+			c.search(ctx)
+		case a := <-c.ended:
 			if a.err == nil {
 				// Only the leader refuses a poll or pays a ticket, which is no reason to send it all later polls.
-				if preferred == &r.leader || poll && a.response.StatusCode == http.StatusOK {
-					preferred.Store(&a.node)
+				if c.preferred == &c.leader || c.isPoll() && a.response.StatusCode == http.StatusOK {
+					c.preferred.Store(&a.node)
 				}
 				return a.response, nil
 			}
-			delete(open, a.node)
 			if ctx.Err() == nil {
 				cause = fmt.Sprintf("%s: %v", a.node, a.err)
 			}
-			// One hint per pause, or two nodes that point at each other would spin the caller.
-			if a.hint != "" && followed == "" && !open[a.hint] {
-				followed = a.hint
-				ask(a.hint)
-			} else {
-				timer.Reset(min(max(time.Since(began)/20, pause), maxPause))
-			}
+			c.failed(ctx, a)
 		}
+	}
+}
+
+func (c *call) ask(ctx context.Context, node string) {
+	header := c.header
+	if c.retried && c.preferred == &c.leader {
+		header = header.Clone()
+		header.Set(SilentHeader, strings.Join(slices.Sorted(maps.Keys(c.silent)), " "))
+	}
+	c.open[node], c.silent[node], c.retried = true, true, true
+	c.timer.Reset(c.wait)
+	c.wait = hedgeDelay
+	go func() {
+		select {
+		case c.ended <- c.try(ctx, node, c.request, header, c.body):
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// failed follows one hint for each pause, or two nodes that point at each other would spin the caller.
+func (c *call) failed(ctx context.Context, a attempt) {
+	delete(c.open, a.node)
+	if a.answered {
+		delete(c.silent, a.node)
+	}
+	if a.hint != "" && !c.followed && !c.open[a.hint] {
+		c.followed = true
+		c.ask(ctx, a.hint)
+		return
+	}
+	c.timer.Reset(min(max(time.Since(c.began)/20, c.pause), maxPause))
+}
+
+// search asks the node that has lately answered another call, or else the next in order, if the budget allows.
+func (c *call) search(ctx context.Context) {
+	c.followed = false
+	if found := c.preferred.Load(); found != c.known && !c.open[*found] {
+		c.known = found
+		c.ask(ctx, *found)
+		return
+	}
+	c.timer.Reset(hedgeDelay) // The budget refills, and the network file may name another node.
+	nodes := c.nodes()
+	after := slices.Index(nodes, c.searched) + 1
+	for _, node := range slices.Concat(nodes[after:], nodes[:after]) {
+		if c.open[node] {
+			continue
+		}
+		if c.searches.Allow() {
+			c.ask(ctx, node)
+			c.searched = node
+		}
+		return
 	}
 }
 
@@ -168,7 +235,7 @@ func (r *router) try(ctx context.Context, node string, original *http.Request, h
 		return attempt{node: node, err: err}
 	}
 	if response.StatusCode >= statusCancelled && response.StatusCode != http.StatusNotImplemented {
-		return attempt{node: node, err: errors.New(string(answer)), hint: response.Header.Get(LeaderHeader)}
+		return attempt{node: node, err: errors.New(string(answer)), answered: true, hint: response.Header.Get(LeaderHeader)}
 	}
 	response.Body = io.NopCloser(bytes.NewReader(answer))
 	return attempt{node: node, response: response}

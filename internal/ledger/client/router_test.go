@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,10 +13,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // A fakeLedger stands in for the network. Each node's behaviour is a function of the time.
@@ -37,7 +40,15 @@ func (f *fakeLedger) RoundTrip(r *http.Request) (*http.Response, error) {
 		response.StatusCode, response.Body = status, io.NopCloser(strings.NewReader(`{"code":"`+code+`"}`))
 		response.Header.Set("Content-Type", "application/json")
 	}
-	switch behaviour := f.behave(r.URL.Host, time.Since(f.began)); behaviour {
+	behaviour := f.behave(r.URL.Host, time.Since(f.began))
+	// A real node holds a repeated call for a second, while it knows no leader that the caller has yet to try.
+	for held := 0; held < 40 && r.Header[SilentHeader] != nil && (behaviour == "" || slices.Contains(strings.Fields(r.Header.Get(SilentHeader)), behaviour)); held++ {
+		if !pace.Sleep(r.Context(), 25*time.Millisecond) {
+			return nil, r.Context().Err()
+		}
+		behaviour = f.behave(r.URL.Host, time.Since(f.began))
+	}
+	switch behaviour {
 	case "answer":
 	case "slow":
 		time.Sleep(3 * time.Second)
@@ -57,8 +68,7 @@ func (f *fakeLedger) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func newFake(behave func(string, time.Duration) string) (*fakeLedger, tombolav1connect.LedgerServiceClient) {
 	f := &fakeLedger{began: time.Now(), behave: behave, attempts: map[string]int{}}
-	r := &router{transport: f, nodes: func() []string { return []string{"a", "b", "c", "d", "e"} }, calls: make(chan struct{}, maxCalls)}
-	r.leader.Store(new("a"))
+	r := newRouter(f, func() []string { return []string{"a", "b", "c", "d", "e"} })
 	r.reader.Store(new("b"))
 	return f, tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...)
 }
@@ -185,6 +195,52 @@ func TestAWorkerFindsTheOneNodeThatAnswersWithinItsCall(t *testing.T) {
 			_, err := c.Poll(t.Context(), &pb.PollRequest{})
 			require.NoError(t, err)
 			require.Less(t, time.Since(f.began), 2500*time.Millisecond)
+		})
+	}
+}
+
+// total counts the attempts at all nodes.
+func (f *fakeLedger) total() (attempts int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, n := range f.attempts {
+		attempts += n
+	}
+	return attempts
+}
+
+func TestManyCallsShareOneBudgetAndAllEndSoonAfterTheTrouble(t *testing.T) {
+	const calls, trouble = 60, 10 * time.Second
+	for name, during := range map[string]func(node string) string{
+		"no leader":     func(string) string { return "" },
+		"all are dead":  func(string) string { return "dead" },
+		"stale hints":   func(node string) string { return map[bool]string{true: "b", false: "a"}[node == "a"] },
+		"a slow leader": func(node string) string { return map[bool]string{true: "paused", false: "a"}[node == "a"] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, c := newFake(func(node string, at time.Duration) string {
+					switch {
+					case at < trouble:
+						return during(node)
+					case node == "d":
+						return "answer"
+					}
+					return "d"
+				})
+				var callers sync.WaitGroup
+				for range calls {
+					callers.Go(func() {
+						_, err := c.Sync(t.Context(), &pb.SyncRequest{})
+						assert.NoError(t, err)
+					})
+				}
+				time.Sleep(trouble - time.Millisecond)
+				// Each first attempt and each search may be followed by one hint.
+				require.LessOrEqual(t, f.total(), 2*(calls+searchBurst+searchesPerSecond*int(trouble.Seconds())))
+				callers.Wait()
+				require.Less(t, time.Since(f.began), trouble+time.Second)
+			})
 		})
 	}
 }
