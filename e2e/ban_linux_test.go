@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
@@ -44,7 +45,7 @@ func TestBanHoldsOnTenGatewaysThroughFaults(t *testing.T) {
 	marks := map[string][]string{"gateway-2": {"GODEBUG=tlsmlkem=0"}, "gateway-3": {"GODEBUG=tlssecpmlkem=0"}}
 	relay := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool {
 		return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) ||
-			!slices.Contains(hello.SupportedCurves, tls.SecP256r1MLKEM768) && slices.Contains(hello.SupportedProtos, "h2")
+			!slices.Contains(hello.SupportedCurves, tls.SecP256r1MLKEM768) && slices.Contains(hello.SupportedProtos, transport.CallProtocol)
 	}}
 	rules := money.DefaultRules()
 	// All of the cheat's work is checked, so it is caught at once.

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -139,7 +140,7 @@ func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatHasPaidForIt(t *te
 
 func TestGatewayThatKnowsThatItCannotListPassesNoTrailerOn(t *testing.T) {
 	t.Parallel()
-	n, relay := startWithCuttableGateway(t, "h2")
+	n, relay := startWithCuttableGateway(t, transport.CallProtocol)
 	log, g := n.logWork(), n.Gateways[0]
 	other := n.broadcaster("other", g)
 	a := log.beginOnce(n.broadcaster("ends", g), g)

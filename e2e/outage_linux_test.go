@@ -25,6 +25,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
@@ -72,7 +73,7 @@ func TestGatewayThatIsCutOffSendsItsEncodersAway(t *testing.T) {
 	t.Parallel()
 	recording := filepath.Join(t.TempDir(), "clip.ts")
 	require.NoError(t, os.WriteFile(recording, clipSegments(60).Bytes(), 0o600))
-	for protocol, cause := range map[string]string{"h2": "money group", "tombola-playlist/": "playlist group"} {
+	for protocol, cause := range map[string]string{transport.CallProtocol: "money group", "tombola-playlist/": "playlist group"} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			n, relay := startWithCuttableGateway(t, protocol)

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -29,7 +30,7 @@ import (
 func TestGapsAreShownWhileOnlyTheMoneyGroupIsOut(t *testing.T) {
 	t.Parallel()
 	r := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool {
-		return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) && offers(hello, "h2")
+		return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) && offers(hello, transport.CallProtocol)
 	}}
 	n := startNetwork(t, cluster.Spec{Customize: func(node *cluster.Node) {
 		switch node.Role {

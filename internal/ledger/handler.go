@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -103,7 +104,7 @@ func (s *service) handler() http.Handler {
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		peer, limit, timeout := identity.PeerOf(*r.TLS), int64(maxRequestBytes), requestTimeout
+		peer, limit, timeout := transport.PeerOf(r.Context()), int64(maxRequestBytes), requestTimeout
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes
 		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure || r.URL.Path == api.DocketServiceFileDisputeProcedure {

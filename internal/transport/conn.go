@@ -43,6 +43,7 @@ const prefixBytes = 9
 type Conn struct {
 	tls    *tls.Conn
 	socket *socket
+	peer   identity.Peer
 	limits Limits
 	born   time.Time
 	heard  atomic.Int64
@@ -69,6 +70,7 @@ type Conn struct {
 // newConn starts a link on a socket whose handshake is done.
 func newConn(conn *tls.Conn, limits Limits) *Conn {
 	c := &Conn{tls: conn, socket: conn.NetConn().(*socket), limits: limits, born: time.Now(), done: make(chan struct{})}
+	c.peer = identity.PeerOf(conn.ConnectionState())
 	c.reader = bufio.NewReaderSize(listening{c}, 1024)
 	c.socket.mu.Lock() // A server that is stopping may already be writing its goodbye.
 	c.socket.corked = true
@@ -77,7 +79,7 @@ func newConn(conn *tls.Conn, limits Limits) *Conn {
 }
 
 // Peer returns who is at the other end.
-func (c *Conn) Peer() identity.Peer { return identity.PeerOf(c.tls.ConnectionState()) }
+func (c *Conn) Peer() identity.Peer { return c.peer }
 
 // Heard returns when bytes last arrived, even in the middle of a frame.
 func (c *Conn) Heard() time.Time { return c.born.Add(time.Duration(c.heard.Load())) }

@@ -177,6 +177,9 @@ func (s *Server) withPeerConn(ctx context.Context, conn net.Conn) context.Contex
 	return context.WithValue(ctx, peerConnKey{}, s.conns[conn])
 }
 
+// PeerOf returns who made a request to a Server, given the request's context.
+func PeerOf(ctx context.Context) identity.Peer { return ctx.Value(peerConnKey{}).(*peerConn).peer }
+
 // guard refuses the requests of revoked keys, and bounds those of keys without a role.
 func (s *Server) guard(api http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

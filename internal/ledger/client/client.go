@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,11 +29,13 @@ type Client struct {
 	tombolav1connect.LedgerServiceClient
 	transport *http.Transport
 	network   *identity.Network
+	// caller is set for a gateway.
+	caller *transport.Caller
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
 func New(network *identity.Network, id *identity.Identity) *Client {
-	transport := &http.Transport{
+	h2 := &http.Transport{
 		DialContext:         dial,
 		TLSClientConfig:     id.ClientTLS(network.Key, proof.RoleLedger, "h2"),
 		TLSHandshakeTimeout: 5 * time.Second,
@@ -46,13 +49,20 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 			PingTimeout:     3 * time.Second,
 		},
 	}
-	transport.Protocols.SetHTTP2(true)
+	h2.Protocols.SetHTTP2(true)
+	c, calls := &Client{transport: h2, network: network}, http.RoundTripper(h2)
+	// Gateways make most of the ledger's calls, and all to one node.
+	if id.Certificate != nil && id.Certificate.Role == proof.RoleGateway {
+		c.caller = transport.NewCaller(id.ClientTLS(network.Key, proof.RoleLedger, transport.CallProtocol))
+		calls = c.caller
+	}
 	// An order of its own spreads a fleet's polls over the nodes, also after a rolling restart.
 	seed := maphash.MakeSeed()
 	shuffled := func() []string {
 		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
 	}
-	return &Client{tombolav1connect.NewLedgerServiceClient(newRouter(transport, shuffled), "https://ledger", options()...), transport, network}
+	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(newRouter(calls, shuffled), "https://ledger", options()...)
+	return c
 }
 
 // Node returns a client that makes one attempt, at the node with this host:port.
@@ -72,7 +82,11 @@ func Refused(err error) bool {
 }
 
 // Close drops the connections. Calls under way end with their contexts.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	if c.transport.CloseIdleConnections(); c.caller != nil {
+		c.caller.Close()
+	}
+}
 
 func options() []connect.ClientOption {
 	return []connect.ClientOption{
