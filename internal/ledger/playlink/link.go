@@ -179,7 +179,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
-	if r.leads.Store(slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 })); r.leads.Load() {
+	if r.leads.Store(b.leads()); r.leads.Load() {
 		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
 		r.granted.Store(int64(b.Grace))
 	}

@@ -22,8 +22,10 @@ import (
 const (
 	// pollInterval bounds how long gateways stay unaware that this node has won an election.
 	pollInterval = 20 * time.Millisecond
-	// A gateway echoes every heartbeat, so one that is silent for inTouchFor is out of touch.
-	inTouchFor = 5 * heartbeatInterval
+	// A node that leads no group sends at most followerBeatsPerSecond to all gateways together, and each one at least every longestFollowerBeat.
+	followerBeatsPerSecond, longestFollowerBeat = 200, 500 * time.Millisecond
+	// A gateway echoes every heartbeat, so one that is this much later than a follower's interval is out of touch.
+	echoPatience = 4 * heartbeatInterval
 	// gatewaySilence is how long a link may carry nothing before its watches are freed.
 	gatewaySilence = 30 * time.Second
 )
@@ -126,24 +128,26 @@ func (s *Server) Run(ctx context.Context) error {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last heartbeat
-	for {
+	for interval := heartbeatInterval; ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-poll.C:
 		}
-		s.mu.Lock()
-		s.vigil = s.vigil.extend(time.Now())
-		s.mu.Unlock()
 		b := s.heartbeat()
+		s.mu.Lock()
+		// A follower that seldom asks for echoes cannot tell how long a gateway has been silent.
+		if s.vigil = s.vigil.extend(time.Now()); interval > heartbeatInterval {
+			s.vigil.since = s.vigil.until
+		}
+		s.mu.Unlock()
 		for i, g := range s.groups {
 			g.proposer.poll(b.Groups[i].Term != 0)
 		}
 		s.writeBatcher.deliver() // A group that cannot commit must not keep the others' answers waiting.
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b groupStatus) bool { return a.Term == b.Term })
-		if !sameTerms || b.Sent-last.Sent > heartbeatInterval-pollInterval/2 {
-			last = b
-			s.broadcast(&b)
+		if !sameTerms || b.Sent-last.Sent > interval-pollInterval/2 {
+			last, interval = b, s.broadcast(&b)
 		}
 	}
 }
@@ -169,22 +173,32 @@ func leadingTerm(status raft.Status) uint64 {
 	return 0
 }
 
-func (s *Server) broadcast(b *heartbeat) {
+// leads reports whether its node leads any group.
+func (b *heartbeat) leads() bool {
+	return slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 })
+}
+
+// broadcast returns the time until the next heartbeat. A node that wins an election does not wait for that.
+func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
+	interval = min(max(time.Duration(len(s.links))*time.Second/followerBeatsPerSecond, heartbeatInterval), longestFollowerBeat)
 	inTouch := 0
 	for conn, l := range s.links {
 		if silence := time.Since(conn.Heard()); silence > gatewaySilence {
 			conn.Close()
-		} else if silence < inTouchFor {
+		} else if silence < interval+echoPatience {
 			inTouch++
 		}
 		b.Grace = l.grace()
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
 	s.node.SetReach(inTouch)
-	s.writeBatcher.deliver()
+	if s.writeBatcher.deliver(); b.leads() {
+		return heartbeatInterval
+	}
+	return interval
 }
 
 func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
