@@ -52,7 +52,7 @@ gateway:
   link: 127.0.0.1:7200
   # The host:port at which others reach link. "" means link itself.
   advertise_link: ""
-  # The base URL at which others reach http. "" means http:// and that address.
+  # The base URL at which others reach this gateway. "" means that of https, by a name in the certificate, or else that of http.
   url: ""
   # A public name that leads encoders to any gateway. Channels' URLs have it. "" means a gateway's own.
   ingest_host: ""

@@ -121,7 +121,11 @@ func (e *movableEncoder) leave() {
 func TestADrainingGatewaySendsEncodersToAnother(t *testing.T) {
 	t.Parallel()
 	config, segments := flvSegments(t, 4)
-	n := startNetwork(t, cluster.Spec{Gateways: 3})
+	n := startNetwork(t, cluster.Spec{Gateways: 3, Customize: func(node *cluster.Node) {
+		if node.Role == cluster.Gateway {
+			node.Settings["ingest_host"] = "ingest.example.net"
+		}
+	}})
 	leaving, stays := n.Gateways[0], n.Gateways[1]
 	direct, named, upload := n.createChannel("direct"), n.createChannel("named"), n.createChannel("upload")
 	address, err := url.Parse(leaving.RTMPURL(""))
@@ -143,7 +147,7 @@ func TestADrainingGatewaySendsEncodersToAnother(t *testing.T) {
 	tcURL := first.awaitRequest()
 	first.send(segments[1][clip.SegmentFrames/2:]...)
 	first.leave()
-	require.Empty(t, balanced.awaitRequest(), "one that came by a shared name goes back to that name")
+	require.Equal(t, "rtmp://ingest.example.net/live", balanced.awaitRequest(), "one that came by a shared name goes back to that name")
 
 	put, err := http.NewRequestWithContext(bounded(t), http.MethodPut, leaving.URL()+"/live/"+upload.StreamKey+"/0.ts", bytes.NewReader(clip.Segment(0)))
 	require.NoError(t, err)

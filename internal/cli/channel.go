@@ -68,8 +68,16 @@ type channelResult manage.Channel
 func (r channelResult) Print(w io.Writer) {
 	lines(w, "Channel", r.Name, "Account", r.Account, "State", r.State, "Ladder", strings.Join(r.Ladder, ","))
 	printSettings(w, manage.Channel(r))
-	lines(w, "Stream key", r.StreamKey, "RTMP", r.RTMP, "RTMPS", r.RTMPS, "SRT", r.SRT, "Encrypted SRT", r.EncryptedSRT, "HTTP push", r.Push,
+	securePush, plainPush := r.Push, ""
+	if !strings.HasPrefix(r.Push, "https:") {
+		securePush, plainPush = "", r.Push
+	}
+	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS push", securePush,
 		"Playlist", r.Playlist, "Watch", r.Watch, "Gateways", strings.Join(r.Gateways, ","))
+	if r.RTMP+r.SRT+plainPush != "" {
+		fmt.Fprintln(w, "\nThese reveal the stream key to the networks on the way, so use them only on one that you trust:")
+		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", plainPush)
+	}
 	if r.StreamKey != "" {
 		fmt.Fprintln(w, "\nThe stream key is secret, and cannot be shown again.")
 	}

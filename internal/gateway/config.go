@@ -36,7 +36,7 @@ type Config struct {
 	Link string `yaml:"link"`
 	// AdvertiseLink is the host:port at which others reach Link. Empty means Link itself.
 	AdvertiseLink string `yaml:"advertise_link"`
-	// URL is the base URL at which others reach HTTP. Empty means http:// and that address.
+	// URL is the base URL at which others reach the gateway. Empty means that of HTTPS, or else of HTTP.
 	URL string `yaml:"url"`
 	// IngestHost is a public name that leads encoders to any gateway. Channels' URLs have it, if it is set.
 	IngestHost string `yaml:"ingest_host"`
@@ -57,6 +57,9 @@ type Config struct {
 	Ready func() `yaml:"-"`
 	// Health is given a check of whether it still can.
 	Health func(check func() error) `yaml:"-"`
+
+	// httpsURL is the base URL of HTTPS, unless URL was given as one.
+	httpsURL string
 }
 
 // Defaults returns the settings of a gateway on loopback.
@@ -94,8 +97,8 @@ func (c *Config) complete() error {
 	if c.AdvertiseLink == "" {
 		c.AdvertiseLink = c.Link
 	}
-	if c.URL == "" {
-		c.URL = "http://" + c.HTTP
+	if err := c.completeURLs(); err != nil {
+		return err
 	}
 	if c.AuthWebhook+c.EventWebhook != "" && c.WebhookSecret == "" {
 		return errors.New("a webhook needs gateway.webhook_secret, or your service could not tell its requests from anyone's; make one with `openssl rand -base64 32`")

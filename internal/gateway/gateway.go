@@ -85,7 +85,7 @@ func (g *gateway) join(ctx context.Context) error {
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
 		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT), RtmpsPort: portOf(g.config.RTMPS),
-		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL,
+		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL, HttpsUrl: g.config.httpsURL,
 	})
 	if err == nil {
 		g.Incarnation.Certificate = new(proof.Certificate)

@@ -339,7 +339,10 @@ type UpdateAccountRequest struct {
 	// It must have no channels, no deposit and no reserve.
 	Delete bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
 	// The caps and the priority that are present replace those of the account's limits. 0 lifts one. Channels that exist keep theirs.
-	Limits        *ChannelSettings `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *ChannelSettings `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The key that owns it from now on. It needs a reason, which stays in the account's record, and no other change.
+	NewOwner      []byte `protobuf:"bytes,70,opt,name=new_owner,json=newOwner,proto3" json:"new_owner,omitempty"`
+	Reason        string `protobuf:"bytes,71,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +410,20 @@ func (x *UpdateAccountRequest) GetLimits() *ChannelSettings {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *UpdateAccountRequest) GetNewOwner() []byte {
+	if x != nil {
+		return x.NewOwner
+	}
+	return nil
+}
+
+func (x *UpdateAccountRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
 }
 
 type ListAccountsRequest struct {
@@ -1969,6 +1986,7 @@ type StartRunRequest struct {
 	RtmpsPort     uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
 	IngestHost    string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
 	CdnUrl        string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
+	HttpsUrl      string `protobuf:"bytes,70,opt,name=https_url,json=httpsUrl,proto3" json:"https_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2055,6 +2073,13 @@ func (x *StartRunRequest) GetIngestHost() string {
 func (x *StartRunRequest) GetCdnUrl() string {
 	if x != nil {
 		return x.CdnUrl
+	}
+	return ""
+}
+
+func (x *StartRunRequest) GetHttpsUrl() string {
+	if x != nil {
+		return x.HttpsUrl
 	}
 	return ""
 }
@@ -5575,14 +5600,16 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x04R\adeposit\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\x04R\areserve\"\xcd\x01\n" +
+	"\areserve\x18\x04 \x01(\x04R\areserve\"\x82\x02\n" +
 	"\x14UpdateAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
 	"\tsuspended\x18\x03 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x16\n" +
 	"\x06delete\x18\x04 \x01(\bR\x06delete\x123\n" +
-	"\x06limits\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\x06limitsB\f\n" +
+	"\x06limits\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\x06limits\x12\x1b\n" +
+	"\tnew_owner\x18F \x01(\fR\bnewOwner\x12\x16\n" +
+	"\x06reason\x18G \x01(\tR\x06reasonB\f\n" +
 	"\n" +
 	"_suspended\"A\n" +
 	"\x13ListAccountsRequest\x12\x14\n" +
@@ -5712,7 +5739,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"conviction\x18\x01 \x01(\fR\n" +
 	"conviction\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\tR\x06except\"\xe9\x01\n" +
+	"\x06except\x18\x02 \x03(\tR\x06except\"\x86\x02\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -5723,7 +5750,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"rtmps_port\x18* \x01(\rR\trtmpsPort\x12\x1f\n" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
-	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"V\n" +
+	"\acdn_url\x18, \x01(\tR\x06cdnUrl\x12\x1b\n" +
+	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"V\n" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
 	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -73,7 +73,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type Book_State int32
@@ -127,7 +127,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Charge says who bears the prize in the end. It is as secret as the winner until the draw.
@@ -187,7 +187,7 @@ func (x Book_Charge) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_Charge.Descriptor instead.
 func (Book_Charge) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12, 1}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13, 1}
 }
 
 // Why a ticket was void.
@@ -255,7 +255,7 @@ func (x Tally_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Tally_Cause.Descriptor instead.
 func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -428,7 +428,9 @@ type Account struct {
 	// Its refunds need no approval.
 	Trusted bool `protobuf:"varint,66,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// What the fund lent it, while it was dry, for results that were handed in late. It is taken from the next money in its deposit.
-	Advanced      uint64 `protobuf:"varint,67,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	Advanced uint64 `protobuf:"varint,67,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	// The oldest first.
+	FormerOwners  []*FormerOwner `protobuf:"bytes,70,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -645,6 +647,83 @@ func (x *Account) GetAdvanced() uint64 {
 	return 0
 }
 
+func (x *Account) GetFormerOwners() []*FormerOwner {
+	if x != nil {
+		return x.FormerOwners
+	}
+	return nil
+}
+
+// A FormerOwner is a key that staff replaced.
+type FormerOwner struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	ReplacedUnixMs int64                  `protobuf:"varint,2,opt,name=replaced_unix_ms,json=replacedUnixMs,proto3" json:"replaced_unix_ms,omitempty"`
+	// The admin's key.
+	ReplacedBy    []byte `protobuf:"bytes,3,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	Reason        string `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerOwner) Reset() {
+	*x = FormerOwner{}
+	mi := &file_tombola_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerOwner) ProtoMessage() {}
+
+func (x *FormerOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerOwner.ProtoReflect.Descriptor instead.
+func (*FormerOwner) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FormerOwner) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *FormerOwner) GetReplacedUnixMs() int64 {
+	if x != nil {
+		return x.ReplacedUnixMs
+	}
+	return 0
+}
+
+func (x *FormerOwner) GetReplacedBy() []byte {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return nil
+}
+
+func (x *FormerOwner) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type Profile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -658,7 +737,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_tombola_v1_records_proto_msgTypes[2]
+	mi := &file_tombola_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +749,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[2]
+	mi := &file_tombola_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +762,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Profile) GetName() string {
@@ -745,7 +824,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_tombola_v1_records_proto_msgTypes[3]
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +836,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[3]
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +849,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Channel) GetName() string {
@@ -880,7 +959,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +971,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +984,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Limits) GetMaxPixels() uint32 {
@@ -964,7 +1043,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1055,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1068,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -1060,7 +1139,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1151,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1164,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Operator) GetName() string {
@@ -1169,7 +1248,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1260,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1273,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -1290,15 +1369,17 @@ type Gateway struct {
 	SrtPort   uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
 	RtmpsPort uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
 	// If set, the public name at which encoders reach any gateway, and the base URL at which viewers do.
-	IngestHost    string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
-	CdnUrl        string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
+	IngestHost string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
+	CdnUrl     string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
+	// The base URL of its HTTPS port, if url may not be that.
+	HttpsUrl      string `protobuf:"bytes,70,opt,name=https_url,json=httpsUrl,proto3" json:"https_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1391,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1404,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gateway) GetName() string {
@@ -1396,6 +1477,13 @@ func (x *Gateway) GetCdnUrl() string {
 	return ""
 }
 
+func (x *Gateway) GetHttpsUrl() string {
+	if x != nil {
+		return x.HttpsUrl
+	}
+	return ""
+}
+
 // An Engine is one build of a transcoder that the admin has approved.
 type Engine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1411,7 +1499,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1511,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1524,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Engine) GetId() string {
@@ -1472,7 +1560,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1572,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1585,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holder) GetRole() string {
@@ -1525,7 +1613,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1625,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1638,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -1595,7 +1683,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1695,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1708,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Book) GetId() []byte {
@@ -1737,7 +1825,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1837,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1850,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -1812,7 +1900,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1912,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1925,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -1889,7 +1977,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1989,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[15]
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2002,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -2022,7 +2110,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2122,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2135,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tally) GetTickets() uint64 {
@@ -2095,7 +2183,7 @@ type Day struct {
 
 func (x *Day) Reset() {
 	*x = Day{}
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2195,7 @@ func (x *Day) String() string {
 func (*Day) ProtoMessage() {}
 
 func (x *Day) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2208,7 @@ func (x *Day) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Day.ProtoReflect.Descriptor instead.
 func (*Day) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Day) GetDay() uint32 {
@@ -2204,7 +2292,7 @@ type Tally_Void struct {
 
 func (x *Tally_Void) Reset() {
 	*x = Tally_Void{}
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2304,7 @@ func (x *Tally_Void) String() string {
 func (*Tally_Void) ProtoMessage() {}
 
 func (x *Tally_Void) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	mi := &file_tombola_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2317,7 @@ func (x *Tally_Void) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
 func (*Tally_Void) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Tally_Void) GetCause() Tally_Cause {
@@ -2272,7 +2360,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xc8\x05\n" +
+	"holdRounds\"\x86\x06\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2302,7 +2390,14 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0fowed_to_reserve\x18@ \x01(\x04R\rowedToReserve\x12,\n" +
 	"\x12approved_by_limits\x18A \x01(\x04R\x10approvedByLimits\x12\x18\n" +
 	"\atrusted\x18B \x01(\bR\atrusted\x12\x1a\n" +
-	"\badvanced\x18C \x01(\x04R\badvanced\"\x87\x01\n" +
+	"\badvanced\x18C \x01(\x04R\badvanced\x12<\n" +
+	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\"\x82\x01\n" +
+	"\vFormerOwner\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
+	"\x10replaced_unix_ms\x18\x02 \x01(\x03R\x0ereplacedUnixMs\x12\x1f\n" +
+	"\vreplaced_by\x18\x03 \x01(\fR\n" +
+	"replacedBy\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -2381,7 +2476,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"\x8d\x02\n" +
+	"\x0fSTANDING_BANNED\x10\x03\"\xaa\x02\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
@@ -2394,7 +2489,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"rtmps_port\x18* \x01(\rR\trtmpsPort\x12\x1f\n" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
-	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"T\n" +
+	"\acdn_url\x18, \x01(\tR\x06cdnUrl\x12\x1b\n" +
+	"\thttps_url\x18F \x01(\tR\bhttpsUrl\"T\n" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
@@ -2506,7 +2602,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0),    // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),         // 1: tombola.v1.Book.State
@@ -2514,42 +2610,44 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(Tally_Cause)(0),        // 3: tombola.v1.Tally.Cause
 	(*Rules)(nil),           // 4: tombola.v1.Rules
 	(*Account)(nil),         // 5: tombola.v1.Account
-	(*Profile)(nil),         // 6: tombola.v1.Profile
-	(*Channel)(nil),         // 7: tombola.v1.Channel
-	(*Limits)(nil),          // 8: tombola.v1.Limits
-	(*ChannelSettings)(nil), // 9: tombola.v1.ChannelSettings
-	(*Operator)(nil),        // 10: tombola.v1.Operator
-	(*Worker)(nil),          // 11: tombola.v1.Worker
-	(*Gateway)(nil),         // 12: tombola.v1.Gateway
-	(*Engine)(nil),          // 13: tombola.v1.Engine
-	(*Holder)(nil),          // 14: tombola.v1.Holder
-	(*Slice)(nil),           // 15: tombola.v1.Slice
-	(*Book)(nil),            // 16: tombola.v1.Book
-	(*Payment)(nil),         // 17: tombola.v1.Payment
-	(*Draw)(nil),            // 18: tombola.v1.Draw
-	(*Conviction)(nil),      // 19: tombola.v1.Conviction
-	(*Tally)(nil),           // 20: tombola.v1.Tally
-	(*Day)(nil),             // 21: tombola.v1.Day
-	(*Tally_Void)(nil),      // 22: tombola.v1.Tally.Void
+	(*FormerOwner)(nil),     // 6: tombola.v1.FormerOwner
+	(*Profile)(nil),         // 7: tombola.v1.Profile
+	(*Channel)(nil),         // 8: tombola.v1.Channel
+	(*Limits)(nil),          // 9: tombola.v1.Limits
+	(*ChannelSettings)(nil), // 10: tombola.v1.ChannelSettings
+	(*Operator)(nil),        // 11: tombola.v1.Operator
+	(*Worker)(nil),          // 12: tombola.v1.Worker
+	(*Gateway)(nil),         // 13: tombola.v1.Gateway
+	(*Engine)(nil),          // 14: tombola.v1.Engine
+	(*Holder)(nil),          // 15: tombola.v1.Holder
+	(*Slice)(nil),           // 16: tombola.v1.Slice
+	(*Book)(nil),            // 17: tombola.v1.Book
+	(*Payment)(nil),         // 18: tombola.v1.Payment
+	(*Draw)(nil),            // 19: tombola.v1.Draw
+	(*Conviction)(nil),      // 20: tombola.v1.Conviction
+	(*Tally)(nil),           // 21: tombola.v1.Tally
+	(*Day)(nil),             // 22: tombola.v1.Day
+	(*Tally_Void)(nil),      // 23: tombola.v1.Tally.Void
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	8,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	6,  // 1: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	9,  // 2: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	8,  // 3: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	0,  // 4: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	15, // 5: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 6: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	17, // 7: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 8: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	22, // 9: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	20, // 10: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 11: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	6,  // 1: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
+	7,  // 2: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	10, // 3: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	9,  // 4: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	0,  // 5: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	16, // 6: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 7: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	18, // 8: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 9: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	23, // 10: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	21, // 11: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 12: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -2557,15 +2655,15 @@ func file_tombola_v1_records_proto_init() {
 	if File_tombola_v1_records_proto != nil {
 		return
 	}
-	file_tombola_v1_records_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -138,7 +138,7 @@ func (s *Server) ownerOf(ctx context.Context, account string) (none manage.Clien
 	id, err := identity.Load(s.config.AccountKey(account))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err = s.account(ctx, account); err == nil {
-			err = money.Refuse(money.Unmet, "this API does not hold the key of account %q; its owner must do this, with the tombola command", account)
+			err = money.Refuse(money.Unmet, "this API does not hold the key of account %q; its owner must do this, with the tombola command. If the key is lost, staff can run `tombola account set-owner`", account)
 		}
 	}
 	if err != nil {

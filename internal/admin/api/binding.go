@@ -32,7 +32,7 @@ const noAccount = "none"
 
 // markOf tells an account from another of its name.
 func markOf(account *pb.Account) string {
-	sum := proof.Sum(slices.Concat(account.Owner, account.Nonce))
+	sum := proof.Sum(slices.Concat(money.FirstOwner(account), account.Nonce))
 	return hex.EncodeToString(sum[:8])
 }
 

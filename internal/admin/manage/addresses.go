@@ -33,7 +33,8 @@ type addresses struct {
 func (c Client) addresses(ctx context.Context, gateways []*pb.Gateway) (a addresses) {
 	var cdn string
 	for _, g := range c.liveness.sort(ctx, gateways) {
-		base, err := url.Parse(g.Url)
+		// A sender's URL has its stream key, so it uses HTTPS if the gateway has that.
+		base, err := url.Parse(cmp.Or(g.HttpsUrl, g.Url))
 		if err != nil {
 			continue
 		}
@@ -47,7 +48,10 @@ func (c Client) addresses(ctx context.Context, gateways []*pb.Gateway) (a addres
 		if g.GetIngestHost() != "" {
 			base.Host = strings.TrimSuffix(net.JoinHostPort(host, base.Port()), ":")
 		}
-		a.all, cdn, a.uploads = append(a.all, g.Url), cmp.Or(cdn, g.GetCdnUrl()), cmp.Or(a.uploads, base.String())
+		if a.uploads == "" || base.Scheme == "https" && !strings.HasPrefix(a.uploads, "https:") {
+			a.uploads = base.String()
+		}
+		a.all, cdn = append(a.all, g.Url), cmp.Or(cdn, g.GetCdnUrl())
 		a.rtmp, a.rtmps, a.srt = cmp.Or(a.rtmp, at(g.RtmpPort)), cmp.Or(a.rtmps, at(g.RtmpsPort)), cmp.Or(a.srt, at(g.SrtPort))
 		a.viewers = cmp.Or(cdn, a.all[0])
 	}

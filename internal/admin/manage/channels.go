@@ -23,11 +23,11 @@ type Channel struct {
 	Ladder        []string `json:"ladder"`
 	PublisherOnly bool     `json:"publisher_only"`
 	StreamKey     string   `json:"stream_key,omitempty"`
-	RTMP          string   `json:"rtmp_url,omitempty"`
 	RTMPS         string   `json:"rtmps_url,omitempty"`
-	SRT           string   `json:"srt_url,omitempty"`
 	EncryptedSRT  string   `json:"srt_encrypted_url,omitempty"`
-	Push          string   `json:"push_url,omitempty"`
+	Push          string   `json:"push_url,omitempty" doc:"It uses HTTPS if a gateway has that."`
+	RTMP          string   `json:"rtmp_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer rtmps_url."`
+	SRT           string   `json:"srt_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer srt_encrypted_url."`
 	Playlist      string   `json:"playlist_url,omitempty"`
 	Watch         string   `json:"watch_url,omitempty"`
 	Gateways      []string `json:"gateways,omitempty"`

@@ -141,6 +141,7 @@ func (w *Watch) Of(ctx context.Context, channel string) ingest.Successor {
 	next := ingest.Successor{URL: base, OwnHost: hostOf(w.URL)}
 	for _, peer := range w.others() {
 		if peer.GetUrl() == base {
+			next.SharedHost = peer.GetIngestHost()
 			next.RTMP, next.RTMPS = addressOf(base, peer.GetRtmpPort()), addressOf(base, peer.GetRtmpsPort())
 		}
 	}

@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"context"
+	"net"
 	"net/url"
 	"strings"
 	"time"
@@ -46,24 +47,36 @@ func whileWelcome(ctx context.Context, s *ingest.Server, encoder *Conn, channel 
 	return welcome, func() { release(); end(ingest.ErrStopping) }
 }
 
-// reconnectRequest returns nil if the encoder has nowhere to go. One that came by a name that all gateways share is sent to that name again.
+// reconnectRequest returns nil if the encoder has nowhere to go.
 func (c caller) reconnectRequest(next ingest.Successor) amf0.Object {
+	to := c.destination(next)
+	if next.URL == "" || to.Host == "" {
+		return nil
+	}
 	request := status("status", "NetConnection.Connect.ReconnectRequest", ingest.ErrStopping.Error())
-	to, err := url.Parse(c.tcURL)
-	switch {
-	case next.URL == "":
-		return nil
-	case err != nil || !strings.EqualFold(to.Hostname(), next.OwnHost):
-		return request
-	case c.secure || to.Scheme == "rtmps": // Its key must not travel in the clear.
-		to.Scheme, to.Host = "rtmps", next.RTMPS
-	default:
-		to.Scheme, to.Host = "rtmp", next.RTMP
-	}
-	if to.Host == "" {
-		return nil
-	}
 	return append(request, amf0.ObjectEntry{Key: "tcUrl", Value: to.String()})
+}
+
+// destination is never the name that the encoder dialled, unless all gateways share that: an address or an alias would lead back here.
+func (c caller) destination(next ingest.Successor) *url.URL {
+	to, err := url.Parse(c.tcURL)
+	if err != nil || to.Host == "" {
+		to = &url.URL{Host: next.OwnHost, Path: "/" + c.app}
+	}
+	secure := c.secure || to.Scheme == "rtmps" // Its key must not travel in the clear.
+	if to.Scheme = "rtmp"; secure {
+		to.Scheme = "rtmps"
+	}
+	switch {
+	case next.SharedHost != "" && !strings.EqualFold(to.Hostname(), next.OwnHost):
+		// It may have come through a balancer, and be unable to reach a gateway by its own name.
+		to.Host = strings.TrimSuffix(net.JoinHostPort(next.SharedHost, to.Port()), ":")
+	case secure:
+		to.Host = next.RTMPS
+	default:
+		to.Host = next.RTMP
+	}
+	return to
 }
 
 // sendRequest sends a reconnect request that waits, if any.

@@ -18,3 +18,20 @@ func TestAnEncoderThatCameByTLSIsSentOnlyToTLS(t *testing.T) {
 		assert.Equal(t, "rtmps://b.test:1936/live", to)
 	}
 }
+
+func TestARequestToReconnectAlwaysSaysWhere(t *testing.T) {
+	for _, c := range []struct{ dialled, shared, want string }{
+		{"rtmp://a.test/live", "", "rtmp://b.test:1935/live"},
+		{"rtmp://10.0.0.1:1935/live", "", "rtmp://b.test:1935/live"},
+		{"rtmp://alias.test/live", "", "rtmp://b.test:1935/live"},
+		{"", "", "rtmp://b.test:1935/live"},
+		{"%", "ingest.test", "rtmp://b.test:1935/live"},
+		{"rtmp://A.test/live", "ingest.test", "rtmp://b.test:1935/live"},
+		{"rtmp://ingest.test/live", "ingest.test", "rtmp://ingest.test/live"},
+		{"rtmps://10.0.0.1:443/live", "ingest.test", "rtmps://ingest.test:443/live"},
+	} {
+		next := ingest.Successor{URL: "https://b.test", RTMP: "b.test:1935", OwnHost: "a.test", SharedHost: c.shared}
+		to, _ := caller{app: "live", tcURL: c.dialled}.reconnectRequest(next).GetString("tcUrl")
+		assert.Equal(t, c.want, to, c.dialled)
+	}
+}

@@ -104,6 +104,9 @@ func (s *state) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb
 func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
+		if len(r.NewOwner) > 0 {
+			return s.changeOwner(caller, a, r)
+		}
 		if r.Delete && slices.ContainsFunc(a.channels, func(c *pb.Channel) bool { return !c.Deleted }) {
 			return Refuse(Unmet, "account %q still has channels; delete them first", a.Name)
 		}

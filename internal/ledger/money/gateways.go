@@ -50,8 +50,8 @@ func checkAddresses(r *pb.StartRunRequest) error {
 	if u, err := url.Parse(r.Url); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || len(r.Url) > maxAddress {
 		return Refuse(Invalid, "the gateway's URL %.80q is not an http or https URL", r.Url)
 	}
-	if max(len(r.IngestHost), len(r.CdnUrl)) > maxAddress {
-		return Refuse(Invalid, "the gateway's ingest host and CDN URL may each have at most %d bytes", maxAddress)
+	if max(len(r.IngestHost), len(r.CdnUrl), len(r.HttpsUrl)) > maxAddress {
+		return Refuse(Invalid, "the gateway's ingest host, CDN URL and HTTPS URL may each have at most %d bytes", maxAddress)
 	}
 	return nil
 }
@@ -89,7 +89,7 @@ func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
 	g.RtmpPort, g.SrtPort, g.RtmpsPort = start.RtmpPort, start.SrtPort, start.RtmpsPort
-	g.IngestHost, g.CdnUrl = start.IngestHost, start.CdnUrl
+	g.IngestHost, g.CdnUrl, g.HttpsUrl = start.IngestHost, start.CdnUrl, start.HttpsUrl
 	s.markPresent(g.Name)
 	s.feed.touch(g.Gateway)
 }

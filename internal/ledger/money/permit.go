@@ -48,8 +48,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_SetRateCap:
 		err = s.checkOpen(caller, c.SetRateCap.Account, ownerOrAdmin)
 	case *moneyv1.Command_UpdateAccount:
-		// A deletion is safe to repeat.
-		if _, err = s.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !c.UpdateAccount.Delete {
+		// A deletion is safe to repeat, and a deleted account may need an owner for a late refund.
+		mayBeDeleted := c.UpdateAccount.Delete || len(c.UpdateAccount.NewOwner) > 0
+		if _, err = s.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !mayBeDeleted {
 			err = s.checkOpen(caller, c.UpdateAccount.Account, ownerOrAdmin)
 		}
 	case *moneyv1.Command_WithdrawFunds:
