@@ -126,6 +126,7 @@ func (n *network) requireReleasedMoney() {
 	n.awaitUpgrade()
 	got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Books: true, Channels: true}))
 	require.GreaterOrEqual(n, got.Round, want.Round)
+	want.Fund = &pb.Fund{Limits: got.Fund.Limits} // It begins empty.
 	// Rounds go on, and in them the gateway is missed.
 	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
 	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs > 0
