@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -186,10 +187,17 @@ func TestPlayerResumesOnOneSegment(t *testing.T) {
 	require.NotContains(t, string(text), "#EXT-X-ENDLIST", "it must play while the broadcast is live")
 }
 
+// awaitDrained waits until all that is listed is older than the shortest window. An open playlist keeps its last three.
 func awaitDrained(t *testing.T, c channel) {
+	var next proof.Position
+	grewAt := time.Now()
 	eventually(t, "the playlist to drain", func() bool {
 		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
-		return !bytes.Contains(text, []byte("#EXTINF"))
+		first, entries := parseEntries("240p", string(text))
+		if now := first + proof.Position(len(entries)); now != next {
+			next, grewAt = now, time.Now()
+		}
+		return len(entries) <= playlist.MinEntries && time.Since(grewAt) > 8*time.Second
 	})
 }
 

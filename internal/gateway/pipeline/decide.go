@@ -96,7 +96,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	blobs[len(renditions)] = segmentstore.Blob{Hash: listing.Proof, Data: sealed}
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
 		copied := p.Link.BeginCopy(distinctBytes(renditions))
-		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, blobs)
+		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, t.Header.Position, blobs)
 		if copied(err == nil); err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
 			offer.Listing, offer.Until, t.offered = listing, until, append(t.offered, listing.Proof)

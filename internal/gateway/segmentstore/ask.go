@@ -92,7 +92,7 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 // copyTo gives seg to one of links, and tells it who has the other copy.
 func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation) (answer, error) {
 	head := &copyRequest{
-		id: seg.id, channel: seg.channel, until: seg.until, lingerUntil: seg.lingerUntil,
+		id: seg.id, channel: seg.channel, position: seg.position, until: seg.until, lingerUntil: seg.lingerUntil,
 		partner: partner, blobs: make([]blobHead, len(seg.blobs)),
 	}
 	payload := make([][]byte, len(seg.blobs))

@@ -22,7 +22,7 @@ func BenchmarkHold(b *testing.B) {
 				for i := range blobs {
 					binary.BigEndian.PutUint64(blobs[i].Hash[:], n)
 				}
-				_, _, err := f.nodes["g0"].Hold(b.Context(), "news", blobs)
+				_, _, err := f.nodes["g0"].Hold(b.Context(), "news", 0, blobs)
 				require.NoError(b, err)
 				if n%64 == 0 {
 					for _, node := range f.nodes {

@@ -29,6 +29,7 @@ type segmentID struct {
 type segment struct {
 	id                 segmentID
 	channel            string
+	position           proof.Position
 	blobs              []Blob
 	until, lingerUntil playlist.Time
 	custody
@@ -43,8 +44,6 @@ type custody struct {
 	// viewers has a function for each download, which cuts it off.
 	viewers map[*func()]struct{}
 }
-
-func (seg *segment) expired(now playlist.Time) bool { return now > seg.lingerUntil }
 
 func (seg *segment) cost() (bytes int64) {
 	for _, b := range seg.blobs {
@@ -61,6 +60,33 @@ func (seg *segment) blob(hash proof.Hash) int {
 type shelf struct {
 	segments []*segment
 	reader   string
+}
+
+// replacement returns the first held segment that pushes seg out of the last few of its playlist, or nil.
+func (sh *shelf) replacement(seg *segment) *segment {
+	for _, later := range sh.segments {
+		if later.held && later.position >= seg.position+playlist.MinEntries {
+			return later
+		}
+	}
+	return nil
+}
+
+// mayBeListed reports whether a held segment may be in its playlist.
+func (sh *shelf) mayBeListed(seg *segment, now playlist.Time) bool {
+	return now < seg.until || now < seg.until.Add(playlist.Overstay) && sh.replacement(seg) == nil
+}
+
+// expired reports whether no viewer can need a segment. One that has overstayed lingers while its replacement is listed.
+func (sh *shelf) expired(seg *segment, now playlist.Time) bool {
+	if now <= seg.lingerUntil {
+		return false
+	}
+	if !seg.held || now > seg.until.Add(playlist.Overstay+lingerMargin) {
+		return true
+	}
+	later := sh.replacement(seg)
+	return later != nil && now > later.until
 }
 
 // A cache has the held segments, and spare ones in the room that those leave.
@@ -214,9 +240,9 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 		for _, seg := range sh.segments {
 			switch {
 			case seg.copying, seg.spare && len(seg.viewers) > 0:
-			case seg.expired(now):
+			case sh.expired(seg, now):
 				expired = append(expired, seg)
-			case seg.held && now < seg.until && !slices.Contains(alive, seg.partner):
+			case seg.held && !slices.Contains(alive, seg.partner) && sh.mayBeListed(seg, now):
 				seg.copying, orphans = true, append(orphans, seg)
 			}
 		}
@@ -229,16 +255,21 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 	return orphans
 }
 
-// inventory returns a copy of each held segment, as it is now.
-func (c *cache) inventory() (all []*segment) {
+// inventory returns a copy of each held segment, as it is now: those that may be listed, and the rest that are still needed.
+func (c *cache) inventory(clock func(string) playlist.Time) (listed, removed []*segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, sh := range c.shelves {
+	for channel, sh := range c.shelves {
+		now := clock(channel)
 		for _, seg := range sh.segments {
-			if seg.held {
-				all = append(all, new(*seg))
+			switch {
+			case !seg.held || sh.expired(seg, now):
+			case sh.mayBeListed(seg, now):
+				listed = append(listed, new(*seg))
+			default:
+				removed = append(removed, new(*seg))
 			}
 		}
 	}
-	return all
+	return listed, removed
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func at(now playlist.Time) func(string) playlist.Time {
@@ -27,6 +28,7 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 	first, second, shared, cached := blobs[0], blobs[1], blobs[2], blobs[3]
 	c.hold(&segment{id: segmentID{1, 1}, channel: "news", blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	c.hold(&segment{id: segmentID{2, 1}, channel: "news", blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
+	c.hold(&segment{id: segmentID{1, 2}, channel: "news", position: playlist.MinEntries, until: 18_000, lingerUntil: 34_000, custody: custody{partner: 5}})
 	fetched(c, cached, nil)()
 
 	for _, step := range []struct {
@@ -39,9 +41,45 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 		kept := c.find("news", second.Hash, "")
 		require.Equal(t, step.held, kept != nil && kept.held, "no copy depends on spare room")
 	}
-	c.sweep(at(28_001), nil)
+	c.sweep(at(81_000), nil)
+	c.sweep(at(81_000), nil)
 	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
 	require.Empty(t, c.shelves)
+}
+
+func TestAChannelsLastSegmentsAreKeptAndRepairedWhileTheyMayOverstay(t *testing.T) {
+	c, blobs := newCache(1<<20), randomBlobs(10, 10, 10, 10, 10)
+	hold := func(position proof.Position, now playlist.Time) {
+		c.hold(&segment{
+			id: segmentID{1, uint64(position)}, channel: "news", position: position, blobs: blobs[position : position+1],
+			until: now + 12_000, lingerUntil: now + 26_500, custody: custody{partner: 5},
+		})
+	}
+	keptAt := func(now playlist.Time) (kept []int) {
+		c.sweep(at(now), []incarnation{5})
+		for i, b := range blobs {
+			if has(c, b) {
+				kept = append(kept, i)
+			}
+		}
+		return kept
+	}
+	for _, position := range []proof.Position{3, 2, 1, 0} { // Positions say which are last, and not the order of coming.
+		hold(position, 0)
+	}
+	require.Equal(t, []int{1, 2, 3}, keptAt(40_000))
+	orphans := c.sweep(at(40_000), nil)
+	require.Len(t, orphans, 3)
+	for _, seg := range orphans {
+		c.copied(seg, 5)
+	}
+
+	hold(4, 50_000)
+	require.Equal(t, []int{1, 2, 3, 4}, keptAt(62_000), "a segment lingers after it has been replaced")
+	require.Equal(t, []int{2, 3, 4}, keptAt(62_001))
+	require.Equal(t, []int{2, 3, 4}, keptAt(72_000))
+	require.Equal(t, []int{4}, keptAt(75_000))
+	require.Empty(t, keptAt(125_000))
 }
 
 func TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment(t *testing.T) {
@@ -98,10 +136,10 @@ func TestADownloadThatOutlastsItsSegmentGoesOnAndIsCounted(t *testing.T) {
 	done := c.lend(seg, func() { t.Error("it was cut off") })
 	require.Zero(t, c.spareBytes.Load(), "held bytes count once")
 	for range 2 {
-		c.sweep(at(60_000), nil)
+		c.sweep(at(75_000), nil)
 		require.Equal(t, [2]int64{0, seg.cost()}, [2]int64{c.heldBytes.Load(), c.spareBytes.Load()})
 	}
 	done()
-	c.sweep(at(60_000), nil)
+	c.sweep(at(75_000), nil)
 	require.Zero(t, c.spareBytes.Load())
 }

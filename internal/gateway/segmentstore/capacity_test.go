@@ -63,7 +63,7 @@ func TestWhatWasReservedIsHeldThoughAllReserveAtOnce(t *testing.T) {
 			}
 			require.True(t, nearlyFull(f.nodes["g0"]), "it refuses segments, but not broadcasts")
 
-			f.clock.Store(60_000)
+			f.clock.Store(75_000)
 			for _, n := range f.nodes {
 				f.eventually("there is room again", func() bool { return !nearlyFull(n) && hasRoom(n, size) })
 			}
@@ -89,7 +89,7 @@ func TestCopiesLeaveReservedRoomAlone(t *testing.T) {
 		f := sizedFleet(t, 10_000_000, 1_000_000)
 		_, ok := f.nodes["g1"].Reserve(100_000)
 		require.True(t, ok)
-		_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(950_000))
+		_, _, err := f.nodes["g0"].Hold(t.Context(), "news", 0, randomBlobs(950_000))
 		require.ErrorIs(t, err, ErrNoCopy)
 		f.hold("g1", "news", 99_000)
 	})

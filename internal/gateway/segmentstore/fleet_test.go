@@ -112,7 +112,7 @@ func (f *fleet) eventually(what string, ok func() bool) {
 // holdersOf looks at the held segments, and leaves caches out.
 func (f *fleet) holdersOf(h held) (names []string) {
 	for name, n := range f.nodes {
-		if slices.ContainsFunc(n.cache.inventory(), func(seg *segment) bool { return seg.blobs[0].Hash == h.blobs[0].Hash }) {
+		if slices.ContainsFunc(slices.Concat(n.cache.inventory(n.cfg.Clock)), func(seg *segment) bool { return seg.blobs[0].Hash == h.blobs[0].Hash }) {
 			names = append(names, name)
 		}
 	}
@@ -140,7 +140,7 @@ func (f *fleet) hold(name, channel string, sizes ...int) held {
 	f.t.Helper()
 	h := held{channel: channel, blobs: randomBlobs(sizes...)}
 	var err error
-	h.holders, h.until, err = f.nodes[name].Hold(f.t.Context(), channel, h.blobs)
+	h.holders, h.until, err = f.nodes[name].Hold(f.t.Context(), channel, 0, h.blobs)
 	require.NoError(f.t, err)
 	return h
 }

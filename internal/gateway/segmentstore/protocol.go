@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-store/2"
+	protocolName = "tombola-store/3"
 	// maxBlobs is a whole ladder and its proof.
 	maxBlobs = proof.MaxRenditions + 1
 )
@@ -53,6 +53,7 @@ func (m *fetchRequest) Fields(c *canon.Codec) {
 type copyRequest struct {
 	id                 segmentID
 	channel            string
+	position           proof.Position
 	until, lingerUntil playlist.Time
 	partner            incarnation
 	blobs              []blobHead
@@ -62,10 +63,10 @@ func (m *copyRequest) Fields(c *canon.Codec) {
 	canon.U64(c, &m.id.origin)
 	canon.U64(c, &m.id.serial)
 	c.String(&m.channel)
+	canon.U64(c, &m.position)
 	canon.U64(c, &m.until)
 	canon.U64(c, &m.lingerUntil)
 	canon.U64(c, &m.partner)
-	c.Bool(new(true)) // Without it, a gateway of the last release drops its copy when the segment leaves the playlist.
 	canon.List(c, &m.blobs, maxBlobs)
 }
 

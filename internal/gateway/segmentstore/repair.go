@@ -55,18 +55,8 @@ func (s *Store) Drain(ctx context.Context) error {
 		pace.Sleep(ctx, linkPoll)
 	}
 	// The others may not have room for all, so what has left the playlists goes last.
-	var listed, removed []*segment
-	for _, seg := range s.cache.inventory() {
-		if s.cfg.Clock(seg.channel) < seg.until {
-			listed = append(listed, seg)
-		} else {
-			removed = append(removed, seg)
-		}
-	}
+	listed, removed := s.cache.inventory(s.cfg.Clock)
 	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
-		if seg.expired(s.cfg.Clock(seg.channel)) {
-			return true
-		}
 		// The partner is the last resort: with no third gateway, it at least has the bytes.
 		takers := preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.incarnation != seg.partner && seg.fitsAt(l) })
 		_, err := copyTo(ctx, takers, seg, seg.partner)

@@ -93,14 +93,15 @@ func New(cfg Config) *Store {
 }
 
 // Hold keeps a segment's blobs here and on a second gateway, until the channel's clock has passed until.
+// The last of a channel are kept for as long as they may overstay in its playlist.
 // The second holder's name is empty only in a network of one gateway.
-func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders [2]string, until playlist.Time, err error) {
+func (s *Store) Hold(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playlist.Time, err error) {
 	if len(blobs) > maxBlobs {
 		return holders, 0, fmt.Errorf("a segment has at most %d blobs, not %d", maxBlobs, len(blobs))
 	}
 	until = s.cfg.Clock(channel).Add(s.cfg.Window)
 	seg := &segment{
-		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, blobs: make([]Blob, 0, len(blobs)),
+		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, position: position, blobs: make([]Blob, 0, len(blobs)),
 		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin), custody: custody{copying: true},
 	}
 	for _, b := range blobs {

@@ -52,7 +52,7 @@ func TestOneCopyOnlyInANetworkOfOne(t *testing.T) {
 		require.True(t, f.nodes["g0"].CanHold())
 
 		newcomer := f.start("g1", 0)
-		_, _, err := newcomer.Hold(t.Context(), "news", randomBlobs(100))
+		_, _, err := newcomer.Hold(t.Context(), "news", 0, randomBlobs(100))
 		require.ErrorIs(t, err, ErrNoCopy, "it does not know yet whether it is alone")
 		f.announce()
 		f.eventually("the newcomer gets a copy", func() bool { return len(f.holdersOf(h)) == 2 })
@@ -62,7 +62,7 @@ func TestOneCopyOnlyInANetworkOfOne(t *testing.T) {
 		f.kill("g1")
 		f.eventually("it knows that nobody can take a copy", func() bool { return !f.nodes["g0"].CanHold() })
 		before := f.nodes["g0"].cache.heldBytes.Load()
-		_, _, err = f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(100))
+		_, _, err = f.nodes["g0"].Hold(t.Context(), "news", 0, randomBlobs(100))
 		require.ErrorIs(t, err, ErrNoCopy)
 		require.Equal(t, before, f.nodes["g0"].cache.heldBytes.Load())
 	})
@@ -110,7 +110,7 @@ func TestASlowCopyIsNotMistakenForSilence(t *testing.T) {
 		f.nodes["g1"].readDelay.Store(int64(10 * time.Millisecond))
 		sent, done := time.Now(), make(chan error, 1)
 		go func() {
-			_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(1_400_000))
+			_, _, err := f.nodes["g0"].Hold(t.Context(), "news", 0, randomBlobs(1_400_000))
 			done <- err
 		}()
 		f.eventually("a sign of incarnation comes before the answer", func() bool {
@@ -131,7 +131,7 @@ func TestFullMemory(t *testing.T) {
 		first := f.hold(name, "news", 80_000)
 		require.True(t, hasRoom(small, 5_000))
 		require.False(t, hasRoom(small, 10_000))
-		_, _, err := small.Hold(t.Context(), "news", randomBlobs(30_000))
+		_, _, err := small.Hold(t.Context(), "news", 0, randomBlobs(30_000))
 		require.ErrorIs(t, err, ErrFull)
 
 		elsewhere := f.hold("g0", "news", 30_000)
@@ -139,7 +139,7 @@ func TestFullMemory(t *testing.T) {
 		f.requireGets(name, elsewhere)
 		require.True(t, has(&small.cache, first.blobs[0]), "fetched bytes must not push held ones out")
 
-		f.clock.Store(60_000)
+		f.clock.Store(75_000)
 		f.eventually("memory is free again", func() bool { return hasRoom(small, 80_000) })
 	})
 }
@@ -255,7 +255,7 @@ func TestACopyIsQueuedOnceAndNotAtAllIfItWouldComeTooLate(t *testing.T) {
 		hold := func(within time.Duration, bytes int) error {
 			ctx, cancel := context.WithTimeout(t.Context(), within)
 			defer cancel()
-			_, _, err := f.nodes["g1"].Hold(ctx, "late", randomBlobs(bytes))
+			_, _, err := f.nodes["g1"].Hold(ctx, "late", 0, randomBlobs(bytes))
 			return err
 		}
 		done := make(chan error, 1)
@@ -277,7 +277,7 @@ func TestASlowCopyOutlivesOneSilenceOfItsOnlyPeer(t *testing.T) {
 		defer cancel()
 		done := make(chan error, 1)
 		go func() {
-			_, _, err := f.nodes["g1"].Hold(ctx, "late", randomBlobs(16<<20))
+			_, _, err := f.nodes["g1"].Hold(ctx, "late", 0, randomBlobs(16<<20))
 			done <- err
 		}()
 		f.eventually("the copy is sent", func() bool { return slow.queued() > 0 })

@@ -87,7 +87,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 		return false, nil
 	}
 	seg := &segment{
-		id: m.id, channel: m.channel, until: m.until, lingerUntil: m.lingerUntil,
+		id: m.id, channel: m.channel, position: m.position, until: m.until, lingerUntil: m.lingerUntil,
 		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner},
 	}
 	if seg.partner == s.incarnation {

@@ -153,6 +153,7 @@ func TestAnEntryIsGoneEverywhereOnceAnyClockPassesItsTime(t *testing.T) {
 		entry, err := a.Decide(a.ctx(), source("c", 1, 0), time.Now(), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(3 * time.Second)})
 		require.NoError(t, err)
 		require.Equal(t, "0", b.playlist(nil))
+		require.NoError(t, a.End(a.ctx(), "c", 1, 1)) // In an open playlist it would overstay.
 		c.until("the holder may drop the bytes", func() bool { return a.Clock("c") >= entry.Until })
 		v, err := b.Read(b.ctx(), "c", nil)
 		require.NoError(t, err)

@@ -72,7 +72,7 @@ func (s *slot) due() Time {
 }
 
 // nextDue returns when advance next has work to do. It follows from the state alone, so a snapshot needs no timers.
-func (ch *channel) nextDue() Time {
+func (ch *channel) nextDue(version uint32) Time {
 	due := never
 	if !ch.hasBroadcast() {
 		return due
@@ -91,7 +91,7 @@ func (ch *channel) nextDue() Time {
 	}
 	listed := ch.shown.listed()
 	for i := range listed {
-		due = min(due, listed[i].until)
+		due = min(due, ch.shown.leavesAt(i, version))
 	}
 	// While the playlist has entries, its next change sweeps the removed ones.
 	if len(listed) == 0 {
@@ -103,7 +103,7 @@ func (ch *channel) nextDue() Time {
 }
 
 // advance does all that is due, shows the decided prefix, and reports whether the View changed.
-func (ch *channel) advance(now Time, shown func(*Entry)) bool {
+func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
 	}
@@ -120,15 +120,15 @@ func (ch *channel) advance(now Time, shown func(*Entry)) bool {
 
 	s := &ch.shown
 	old, oldest, next := s.viewHeader, s.oldest(), s.next()
-	ch.show(shown)
-	s.retire(now, s.next() > next)
+	ch.show(version, shown)
+	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
+	s.ended = ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
+	s.retire(now, version, s.next() > next)
 	moved := s.first != old.first || s.next() != next
 	if moved || len(s.listed()) == 0 {
-		s.sweep(now)
+		s.sweep(now, version)
 	}
-	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
-	s.ladder, s.ended = ch.ladder, ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
-	s.broadcast = ch.broadcast.Number
+	s.ladder, s.broadcast = ch.ladder, ch.broadcast.Number
 	if !moved && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}
@@ -143,11 +143,11 @@ func (ch *channel) advance(now Time, shown func(*Entry)) bool {
 }
 
 // show moves the decided prefix of pending to the window.
-func (ch *channel) show(shown func(*Entry)) {
+func (ch *channel) show(version uint32, shown func(*Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
-		s.entry.Time = ch.shown.date(&s.entry)
+		s.entry.Time = ch.shown.date(&s.entry, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.noteShown(s)
 		shown(&s.entry)
@@ -157,14 +157,14 @@ func (ch *channel) show(shown func(*Entry)) {
 
 // retire removes every entry up to the last one whose time has come. When s has just grown,
 // it also removes those that would not last until it grows again: one change a segment, not two.
-func (s *window) retire(now Time, grew bool) {
+func (s *window) retire(now Time, version uint32, grew bool) {
 	listed, soon := s.listed(), now
 	if grew {
 		soon += Time(listed[len(listed)-1].durationMs) * 3 / 2
 	}
 	n := max(len(listed)-MaxEntries, 0)
 	for i, laterMs := len(listed)-1, uint32(0); i >= n; i-- {
-		if until := listed[i].until; until <= now || (until <= soon && laterMs >= minListedMs) {
+		if until := s.leavesAt(i, version); until <= now || (until <= soon && laterMs >= minListedMs) {
 			n = i + 1
 		}
 		laterMs += listed[i].durationMs
@@ -179,10 +179,10 @@ func (s *window) retire(now Time, grew bool) {
 }
 
 // sweep forgets every removed entry up to the last one whose afterlife is over.
-func (s *window) sweep(now Time) {
+func (s *window) sweep(now Time, version uint32) {
 	n := max(s.removed-MaxEntries, 0)
 	for i := n; i < s.removed; i++ {
-		if s.infos[i].until.Add(Afterlife) <= now {
+		if s.infos[i].until.Add(Afterlife) <= now && !s.lingers(i, now, version) {
 			n = i + 1
 		}
 	}

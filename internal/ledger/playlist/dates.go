@@ -1,7 +1,10 @@
 package playlist
 
 const (
-	// slewMs is how far one entry's date moves toward its signed time. It is less than a frame.
+	// Dates ignore signed times that are within toleranceMs of them. Shaka Player places each segment by its date, and
+	// goes wrong at a later reconnect or wrap of timestamps once one date has differed from the durations before it.
+	toleranceMs = 1000
+	// slewMs is how far one entry's date moves toward a signed time that is further off. It is less than a frame.
 	slewMs = 20
 	// A signed time that is more than leapMs ahead is no passing delay, and the dates jump to it.
 	leapMs = 6000
@@ -12,18 +15,26 @@ const (
 )
 
 // date returns the date of the next entry to be shown. Signed times are those of arrival, so they jitter, bunch after
-// a stall, and come from clocks that may be wrong. Dates run on by the durations, and follow the signed times slowly.
-func (s *window) date(e *Entry) uint64 {
+// a stall, and come from clocks that may be wrong. So dates run on exactly by the durations, while that keeps them near.
+func (s *window) date(e *Entry, version uint32) uint64 {
 	signed, runOn := e.Time, s.nextDate
 	switch {
 	case signed == 0 || signed > lastDate:
 		return runOn
+	case version < version6:
+		return s.dateBeforeV6(e)
 	case runOn == 0, signed > runOn+leapMs:
 		return signed
-	case e.Discontinuity || s.infos[len(s.infos)-1].gap:
-		if signed > runOn || signed+rewindMs < runOn {
-			return signed
-		}
 	}
-	return min(max(signed, runOn-slewMs), runOn+slewMs)
+	afterBreak := e.Discontinuity || s.infos[len(s.infos)-1].gap
+	ahead, behind := signed > runOn+toleranceMs, signed+toleranceMs < runOn
+	switch {
+	case afterBreak && (ahead || signed+rewindMs < runOn):
+		return signed
+	case ahead:
+		return runOn + slewMs
+	case behind:
+		return runOn - slewMs
+	}
+	return runOn
 }

@@ -22,10 +22,11 @@ func TestDatesRunOnAndFollowSignedTimes(t *testing.T) {
 		signed, dates []int64
 		breakAt       int
 	}{
-		"jitter":                    {signed: []int64{0, 2007, 3996}, dates: []int64{0, 2007, 3996}},
-		"a stall and a backlog":     {signed: []int64{0, 6000, 6001, 6002}, dates: []int64{0, 2020, 4040, 6020}},
+		"jitter":                    {signed: []int64{0, 2007, 3996}, dates: []int64{0, 2000, 4000}},
+		"a drift":                   {signed: []int64{0, 2600, 5200, 7800}, dates: []int64{0, 2000, 4020, 6040}},
+		"a stall and a backlog":     {signed: []int64{0, 6000, 6001, 6002}, dates: []int64{0, 2020, 4040, 6040}},
 		"a long pause":              {signed: []int64{0, 20_000, 22_000}, dates: []int64{0, 20_000, 22_000}},
-		"a gap of unknown length":   {signed: []int64{0, gap, 4400}, dates: []int64{0, 2000, 4400}},
+		"a gap of unknown length":   {signed: []int64{0, gap, 5400}, dates: []int64{0, 2000, 5400}},
 		"a sender without a clock":  {signed: []int64{0, unsigned, 4000}, dates: []int64{0, 2000, 4000}},
 		"a restart":                 {signed: []int64{0, 5000}, dates: []int64{0, 5000}, breakAt: 1},
 		"a restart on a slow clock": {signed: []int64{0, -3000}, dates: []int64{0, 1980}, breakAt: 1},

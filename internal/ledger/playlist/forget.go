@@ -9,7 +9,7 @@ func (m *Machine) Remembers(channel string, below uint64) bool {
 // forget drops a deleted channel with its numbers and its usage, once nothing of it waits for the clock.
 // A later channel of its name begins with that many ends, so a late copy of the command leaves that one alone.
 func (m *Machine) forget(channel string, below uint64) {
-	if m.Remembers(channel, below) && m.channels[channel].nextDue() == never {
+	if m.Remembers(channel, below) && m.channels[channel].nextDue(m.version) == never {
 		delete(m.channels, channel)
 	}
 }

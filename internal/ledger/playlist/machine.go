@@ -103,7 +103,7 @@ func (m *Machine) beginEpoch(b *pb.Batch) {
 		ch.senders.redate(m.now, clocks)
 		if len(ch.pending) > 0 {
 			ch.recomputeDeadlines(m.now, outage, clocks)
-			ch.due = ch.nextDue()
+			ch.due = ch.nextDue(m.version)
 		}
 	}
 	heap.Init(&m.timerHeap)
@@ -205,9 +205,9 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
-	if ch.hasBroadcast() && ch.advance(m.now, func(e *Entry) { m.announceShown(ch, e) }) {
+	if ch.hasBroadcast() && ch.advance(m.now, m.version, func(e *Entry) { m.announceShown(ch, e) }) {
 		out.Changed = append(out.Changed, ch.name)
 	}
 	m.noteSilence(ch)
-	m.timerHeap.schedule(ch)
+	m.timerHeap.schedule(ch, m.version)
 }

@@ -47,7 +47,7 @@ func (m *Machine) upgradeTo6() {
 		for i := range ch.pending {
 			ch.pending[i].old = oldSlot{}
 		}
-		m.timerHeap.schedule(ch)
+		m.timerHeap.schedule(ch, m.version)
 	}
 }
 

@@ -253,7 +253,10 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		require.Equal(t, !same, slices.Contains(out.Changed, h.name))
 		for i, e := range v.Entries {
 			require.Equal(t, v.First+proof.Position(i), e.Position)
-			require.Greater(t, e.Until, now, "nothing is listed past its time")
+			if !v.Ended && i >= len(v.Entries)-MinEntries {
+				e.Until = e.Until.Add(Overstay)
+			}
+			require.Greater(t, e.Until, now, "nothing is listed past the time for which its bytes are held")
 		}
 		for p, deadline := range h.deadline {
 			require.True(t, deadline > now || p < v.Next(), "position %d is overdue", p)

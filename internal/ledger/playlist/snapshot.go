@@ -72,7 +72,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		return fmt.Errorf("the playlist snapshot has version %d, and this build reads up to version %d", restored.version, Version)
 	}
 	for _, ch := range restored.channels {
-		restored.timerHeap.schedule(ch)
+		restored.timerHeap.schedule(ch, restored.version)
 	}
 	*m = *restored
 	return nil

@@ -11,8 +11,8 @@ const never = Time(math.MaxUint64)
 // so that a tick touches only what is due.
 type timerHeap []*channel
 
-func (a *timerHeap) schedule(ch *channel) {
-	ch.due = ch.nextDue()
+func (a *timerHeap) schedule(ch *channel, version uint32) {
+	ch.due = ch.nextDue(version)
 	switch {
 	case ch.place == 0 && ch.due != never:
 		heap.Push(a, ch)
