@@ -69,10 +69,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = errOddPath
 	} else if !h.Known(r.Context(), channel) {
 		err = errNoChannel
-	} else if name, ok := strings.CutSuffix(file, ".m3u8"); ok && name == "index" {
-		err = h.serveMultivariant(w, r, channel)
-	} else if ok {
-		err = h.serveMedia(w, r, channel, name)
+	} else if name, ok := strings.CutSuffix(file, ".m3u8"); ok {
+		err = h.servePlaylist(w, r, channel, name)
 	} else if name, ok := strings.CutSuffix(file, ".ts"); ok {
 		err = h.serveSegment(w, r, channel, name)
 	} else if name, ok := strings.CutSuffix(file, ".proof"); ok {
@@ -120,23 +118,38 @@ func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel s
 	return h.Playlists.Read(ctx, channel, wait)
 }
 
-func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string) error {
+func (h *Handler) servePlaylist(w http.ResponseWriter, r *http.Request, channel, name string) error {
+	name, form := cutForm(name)
+	if name != "index" {
+		return h.serveMedia(w, r, channel, name, form)
+	}
+	if form == standard {
+		w.Header()["Vary"] = formHeader
+		form = formFor(r)
+	}
+	return h.serveMultivariant(w, r, channel, form)
+}
+
+func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string, form form) error {
 	p, err := h.readThroughOutage(r.Context(), channel)
-	if err == nil && p.multivariant() == nil && !p.view.Ended {
+	if err == nil && p.multivariant[form]() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
 		p, err = h.read(r.Context(), channel, new(p.view.Next()))
 	}
 	if err != nil {
 		return err
 	}
-	text := p.multivariant()
+	if form == chromium {
+		p = h.awaitEnough(r.Context(), channel, p)
+	}
+	text := p.multivariant[form]()
 	if text == nil {
 		return errOffAir
 	}
 	return h.sendPlaylist(w, r, channel, livePlaylist, text)
 }
 
-func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string) error {
+func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string, form form) error {
 	wait, err := blockingPosition(r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -170,7 +183,7 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist
 	}
-	return h.sendPlaylist(w, r, channel, kind, p.media[rung]())
+	return h.sendPlaylist(w, r, channel, kind, p.media[form][rung]())
 }
 
 func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {

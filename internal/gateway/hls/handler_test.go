@@ -124,9 +124,13 @@ func TestSegmentHeaders(t *testing.T) {
 	o.show(playlist.View{Entries: o.entries(0, 1)})
 	path, data := segmentPath(0, "720p"), content(0, "720p")
 
-	head := o.do(http.MethodHead, path)
+	var head *httptest.ResponseRecorder
+	synctest.Test(t, func(t *testing.T) { // Its clock stands still at the start of 2000.
+		head = o.do(http.MethodHead, path)
+		require.Equal(t, o.get(path).Header(), head.Header())
+	})
 	require.Zero(t, head.Body.Len())
-	require.Equal(t, o.get(path).Header(), head.Header())
+	require.Equal(t, "Sun, 02 Jan 2000 00:00:00 GMT", head.Header().Get("Expires"))
 	require.Equal(t, fmt.Sprint(len(data)), head.Header().Get("Content-Length"))
 	require.Equal(t, "video/mp2t", head.Header().Get("Content-Type"))
 	require.Contains(t, head.Header().Get("Cache-Control"), "immutable")
@@ -137,7 +141,7 @@ func TestSegmentHeaders(t *testing.T) {
 	require.Equal(t, 304, o.get(path, "If-None-Match", head.Header().Get("Etag")).Code)
 	beyond := o.get(path, "Range", "bytes=999999-")
 	require.Equal(t, 416, beyond.Code)
-	require.Empty(t, beyond.Header().Get("Cache-Control"))
+	require.Empty(t, beyond.Header().Get("Cache-Control")+beyond.Header().Get("Expires"))
 
 	preflight := o.do(http.MethodOptions, path, "Access-Control-Request-Headers", "range")
 	require.Equal(t, 204, preflight.Code)

@@ -19,7 +19,7 @@ const (
 
 // renderMedia writes one rendition's playlist. All renditions have the same positions, durations and
 // discontinuities, so that a player can switch at any of them; one that lacks a segment has a gap there.
-func renderMedia(view *playlist.View, rendition string) []byte {
+func renderMedia(view *playlist.View, rendition string, form form) []byte {
 	folder := url.PathEscape(rendition)
 	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
 	b = append(b, mediaHead+"#EXT-X-MEDIA-SEQUENCE:"...)
@@ -28,7 +28,7 @@ func renderMedia(view *playlist.View, rendition string) []byte {
 	b = strconv.AppendUint(b, view.Discontinuities, 10)
 	b = append(b, '\n')
 	for i := range view.Entries {
-		b = appendSegment(b, &view.Entries[i], rendition, folder)
+		b = appendSegment(b, &view.Entries[i], rendition, folder, form)
 	}
 	if view.Ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)
@@ -36,12 +36,12 @@ func renderMedia(view *playlist.View, rendition string) []byte {
 	return b
 }
 
-func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []byte {
+func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string, form form) []byte {
 	listed := find(entry, rendition)
 	if entry.Discontinuity {
 		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
 	}
-	if entry.Time != 0 {
+	if entry.Time != 0 && form == standard {
 		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	if listed == nil {

@@ -9,7 +9,7 @@ import (
 )
 
 // renderMultivariant offers each rendition that has recent segments of its own. It returns nil if there is nothing to play.
-func renderMultivariant(view *playlist.View) []byte {
+func renderMultivariant(view *playlist.View, form form) []byte {
 	variants := variantsOf(view)
 	if len(variants) == 0 || view.Ended && len(view.Entries) == 0 {
 		return nil
@@ -28,12 +28,12 @@ func renderMultivariant(view *playlist.View) []byte {
 		}
 	}
 	for _, v := range variants {
-		b = v.append(b, captions != 0)
+		b = v.append(b, captions != 0, form)
 	}
 	return b
 }
 
-func (v *variant) append(b []byte, captions bool) []byte {
+func (v *variant) append(b []byte, captions bool, form form) []byte {
 	b = fmt.Appendf(b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d", v.bandwidth, v.average)
 	if names := v.codecs.String(); names != "" {
 		b = fmt.Appendf(b, `,CODECS="%s"`, names)
@@ -48,7 +48,7 @@ func (v *variant) append(b []byte, captions bool) []byte {
 			b = append(b, `,CLOSED-CAPTIONS="cc"`...)
 		}
 	}
-	return fmt.Appendf(b, "\n%s.m3u8\n", url.PathEscape(v.rung.Name))
+	return fmt.Appendf(b, "\n%s%s.m3u8\n", url.PathEscape(v.rung.Name), form.suffix())
 }
 
 // videoRange names a mixture by its widest part, as the standard asks.

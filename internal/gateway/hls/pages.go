@@ -18,14 +18,17 @@ type page struct {
 	view *playlist.View
 	// since is when this gateway first saw its last position.
 	since        time.Time
-	multivariant func() []byte
-	media        []func() []byte
+	multivariant [forms]func() []byte
+	media        [forms][]func() []byte
 }
 
 func newPage(view *playlist.View) *page {
-	p := &page{view: view, since: time.Now(), multivariant: sync.OnceValue(func() []byte { return renderMultivariant(view) })}
-	for i := range view.Ladder {
-		p.media = append(p.media, sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name) }))
+	p := &page{view: view, since: time.Now()}
+	for form := range forms {
+		p.multivariant[form] = sync.OnceValue(func() []byte { return renderMultivariant(view, form) })
+		for i := range view.Ladder {
+			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name, form) }))
+		}
 	}
 	return p
 }

@@ -3,6 +3,7 @@ package hls
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -16,6 +17,9 @@ import (
 
 // sendLimit frees the bytes that a viewer who stopped reading would pin.
 const sendLimit = time.Minute
+
+// segmentLife is how long caches may keep a segment. HLS asks for it in Expires, though max-age says the same.
+const segmentLife = 24 * time.Hour
 
 var (
 	served = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -45,7 +49,7 @@ var (
 	livePlaylist = newResource("playlist", "application/vnd.apple.mpegurl", "public, max-age=1")
 	// An answer to _HLS_msn=N stays right, for as long as the segments that it lists can be fetched.
 	awaitedPlaylist = newResource("blocking_playlist", "application/vnd.apple.mpegurl", "public, max-age=6")
-	segment         = newResource("segment", "video/mp2t", "public, max-age=86400, immutable")
+	segment         = newResource("segment", "video/mp2t", fmt.Sprintf("public, max-age=%.0f, immutable", segmentLife.Seconds()))
 	// A proof's URL has no hash in it, so a network made anew at the same address must not meet old ones.
 	proofFile = newResource("proof", "application/octet-stream", "public, max-age=60")
 
@@ -142,6 +146,9 @@ func send(w http.ResponseWriter, r *http.Request, kind *resource, body []byte, h
 			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(body))
 			return
 		}
+	}
+	if kind == segment { // ServeContent would leave it on a refusal, which caches would then keep.
+		header["Expires"] = []string{time.Now().Add(segmentLife).UTC().Format(http.TimeFormat)}
 	}
 	if header["Content-Length"] = []string{strconv.Itoa(len(body))}; r.Method != http.MethodHead {
 		_, _ = w.Write(body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.

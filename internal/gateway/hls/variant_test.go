@@ -37,7 +37,7 @@ func viewOf(change func(segment int, r *playlist.Rendition)) *playlist.View {
 
 func indexOf(t *testing.T, view *playlist.View) (index m3u8.Multivariant) {
 	t.Helper()
-	require.NoError(t, index.Unmarshal(renderMultivariant(view)))
+	require.NoError(t, index.Unmarshal(renderMultivariant(view, standard)))
 	return index
 }
 
@@ -96,7 +96,7 @@ func TestTheFormOfTheVideoIsDeclared(t *testing.T) {
 			r.Flags = playlist.HLG
 		}
 	})
-	text := string(renderMultivariant(view))
+	text := string(renderMultivariant(view, standard))
 	require.Contains(t, text, "\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	require.Contains(t, text, "FRAME-RATE=59.940,VIDEO-RANGE=PQ\nsource.m3u8")
 	require.Contains(t, text, "FRAME-RATE=30.000,VIDEO-RANGE=HLG\n720p.m3u8")
@@ -115,7 +115,7 @@ func TestEachSegmentHasItsDate(t *testing.T) {
 	view := viewOf(func(int, *playlist.Rendition) {})
 	view.Entries[1].Time, view.Entries[2].Time, view.Entries[2].Renditions = 1_800_000_000_050, 1_800_000_002_050, nil
 	var media m3u8.Media
-	require.NoError(t, media.Unmarshal(renderMedia(view, "720p")))
+	require.NoError(t, media.Unmarshal(renderMedia(view, "720p", standard)))
 	require.Nil(t, media.Segments[0].DateTime)
 	require.WithinDuration(t, time.UnixMilli(1_800_000_000_050), *media.Segments[1].DateTime, 0)
 	require.WithinDuration(t, time.UnixMilli(1_800_000_002_050), *media.Segments[2].DateTime, 0)

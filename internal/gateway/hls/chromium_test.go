@@ -1,0 +1,55 @@
+package hls
+
+import (
+	"regexp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+var asChromium = []string{"Accept-Encoding", "gzip, identity;q=1, *;q=0"}
+
+func TestChromiumGetsTheSameHistoryWithoutDates(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 3)})
+	index := o.get("index.m3u8", asChromium...)
+	require.Equal(t, "Accept-Encoding", index.Header().Get("Vary"))
+	require.Contains(t, index.Body.String(), "\n720p.chromium.m3u8\n")
+	require.Equal(t, index.Body, o.get("index.chromium.m3u8").Body)
+
+	other := o.get("index.m3u8", "Accept-Encoding", "gzip, deflate, br, zstd")
+	require.Equal(t, "Accept-Encoding", other.Header().Get("Vary"))
+	require.Contains(t, other.Body.String(), "\n720p.m3u8\n")
+
+	dated := o.get("720p.m3u8", asChromium...).Body.String()
+	require.Contains(t, dated, "DATE-TIME")
+	require.Equal(t, regexp.MustCompile("#EXT-X-PROGRAM-DATE-TIME.*\n").ReplaceAllString(dated, ""), o.get("720p.chromium.m3u8").Body.String())
+}
+
+func TestOnlyChromiumWaitsForThreeSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		entries := o.entries(0, 3)
+		answeredAfter := func(want time.Duration, header ...string) {
+			t.Helper()
+			start := time.Now()
+			require.Equal(t, 200, o.get("index.m3u8", header...).Code)
+			require.Equal(t, want, time.Since(start))
+		}
+		o.show(playlist.View{Entries: entries[:1]})
+		answeredAfter(0)
+		answeredAfter(lateAfter, asChromium...)
+		answeredAfter(0, asChromium...) // The channel has stopped.
+
+		o.show(playlist.View{Entries: entries[:2]})
+		time.AfterFunc(2*time.Second, func() { o.show(playlist.View{Entries: entries}) })
+		answeredAfter(2*time.Second, asChromium...)
+
+		o.show(playlist.View{First: 2, Entries: entries[2:], Ended: true})
+		answeredAfter(0, asChromium...)
+	})
+}
