@@ -6,8 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -150,10 +148,7 @@ func (n *network) broadcastClip(c channel) liveClip {
 
 // tamperingCDN passes a gateway's answers on. While tampering is set, it flips one bit of each segment.
 func tamperingCDN(t *testing.T, gateway string) (base string, tampering *atomic.Bool) {
-	origin, err := url.Parse(gateway)
-	require.NoError(t, err)
-	proxy, tampering := httputil.NewSingleHostReverseProxy(origin), new(atomic.Bool)
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	proxy, tampering := proxyTo(t, gateway), new(atomic.Bool)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if !tampering.Load() || r.StatusCode != http.StatusOK || !strings.HasSuffix(r.Request.URL.Path, ".ts") {
 			return nil

@@ -16,12 +16,17 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
-// meddlingProxy passes a gateway's answers on, until a handler is stored. That then gets the requests whose path has the given part.
-func meddlingProxy(t *testing.T, gateway, part string) (base string, meddler *atomic.Pointer[http.HandlerFunc]) {
+func proxyTo(t *testing.T, gateway string) *httputil.ReverseProxy {
 	origin, err := url.Parse(gateway)
 	require.NoError(t, err)
-	proxy, meddler := httputil.NewSingleHostReverseProxy(origin), new(atomic.Pointer[http.HandlerFunc])
+	proxy := httputil.NewSingleHostReverseProxy(origin)
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	return proxy
+}
+
+// meddlingProxy passes a gateway's answers on, until a handler is stored. That then gets the requests whose path has the given part.
+func meddlingProxy(t *testing.T, gateway, part string) (base string, meddler *atomic.Pointer[http.HandlerFunc]) {
+	proxy, meddler := proxyTo(t, gateway), new(atomic.Pointer[http.HandlerFunc])
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if meddle := meddler.Load(); meddle != nil && strings.Contains(r.URL.Path, part) {
 			(*meddle)(w, r)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -101,10 +99,7 @@ func TestPlayerSaysWhyNothingPlaysAndGoesBackToLive(t *testing.T) {
 
 // emptyPlaylists passes a gateway's answers on, but for renditions' playlists, which it gives as they are when all segments have aged out.
 func emptyPlaylists(t *testing.T, gateway string) string {
-	origin, err := url.Parse(gateway)
-	require.NoError(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(origin)
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	proxy := proxyTo(t, gateway)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "p.m3u8") {
 			fmt.Fprint(w, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:7\n")

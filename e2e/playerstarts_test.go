@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,31 +8,24 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-func TestPlayerTakesNoSeekOfItsOwnForTheViewersPause(t *testing.T) {
+func TestPlayerTakesNoSeekForAPauseWhileTheTracksKeepChanging(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
 	c := n.createChannel("newsroom")
 	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
 	p := openPlayer(t, c.WatchURL)
 	first := p.playsOn("at first")
-	// Now and then, Chromium counts a seek before the start as played. Here it always does, and the start waits for the test.
-	p.eval(fmt.Sprintf(`((video) => {
-		Object.defineProperties(video, {played: {value: {length: 1}}, autoplay: {writable: true}}).removeAttribute("autoplay");
-		video.addEventListener("seeked", () => window.sought = video.paused);
-	})(%s)`, theVideo))
+	p.eval(theVideo + `.addEventListener("loadedmetadata", ({target}) => (target.currentTime += 0.1, window.sought = true))`)
 
 	encoder.Kill()
 	encoder = encode(t, c.RTMPURL, smallPicture, withoutSound)
-	p.await("a new session", func(s playerState) bool { return s.Source != first.Source && s.Source != "" })
-	p.matches(theVideo+".readyState", "[34]")
-	p.eval(theVideo + ".currentTime += 0.1")
+	p.await("a new buffer", func(s playerState) bool { return s.Source != first.Source && s.Source != "" })
 	p.matches("window.sought", "true")
 
-	// The next session starts by itself, unless this one was taken to be paused.
-	p.eval("delete " + theVideo + ".autoplay")
 	encoder.Kill()
 	encode(t, c.RTMPURL, smallPicture, withSound)
 	p.matches(theVideo+".webkitAudioDecodedByteCount > 0 && !"+theVideo+".paused", "true")
+	p.playsOn("with sound again")
 }
 
 func TestAViewerWhoGoesBackFromTheEndStaysPaused(t *testing.T) {

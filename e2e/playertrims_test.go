@@ -5,8 +5,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
@@ -18,11 +16,8 @@ import (
 
 // trimmingProxy shows a rendition as a gateway does that has left it out for so many positions, from the one that is stored.
 func trimmingProxy(t *testing.T, gateway, rendition string, count int64) (base string, from *atomic.Int64) {
-	origin, err := url.Parse(gateway)
-	require.NoError(t, err)
-	proxy, from := httputil.NewSingleHostReverseProxy(origin), new(atomic.Int64)
+	proxy, from := proxyTo(t, gateway), new(atomic.Int64)
 	from.Store(1 << 32)
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	entry := regexp.MustCompile(`(#EXTINF.*\n` + rendition + `/)(\d+)-\w+`)
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if !strings.HasSuffix(r.Request.URL.Path, "/"+rendition+".m3u8") {

@@ -51,8 +51,7 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 		if channel := strings.ToLower(strings.TrimSpace(r.FormValue("channel"))); channel != "" {
 			to = "./" + url.PathEscape(channel)
 		}
-		w.Header().Set("Location", to) // It stays relative, since a proxy may add a prefix.
-		w.WriteHeader(http.StatusSeeOther)
+		redirect(w, to)
 	})
 	mux.HandleFunc("GET /watch/{channel}", func(w http.ResponseWriter, r *http.Request) {
 		var others []string
@@ -67,9 +66,22 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 			"ImportMap": template.HTML(`<script type="importmap">` + string(importsJSON) + `</script>`),
 		})
 	})
-	mux.Handle("GET /watch/player/{file}", serveFiles(files, "no-cache"))
+	mux.HandleFunc("GET /watch/{channel}/{rest...}", func(w http.ResponseWriter, r *http.Request) {
+		if r.PathValue("rest") != "" {
+			http.NotFound(w, r)
+			return
+		}
+		redirect(w, "../"+url.PathEscape(r.PathValue("channel")))
+	})
+	mux.Handle("GET /watch/player/{file...}", serveFiles(files, "no-cache"))
 	mux.Handle("GET /watch/lib/{file...}", serveFiles(files, "public, max-age=31536000, immutable"))
 	return mux
+}
+
+// redirect keeps the address relative, since a proxy may add a prefix.
+func redirect(w http.ResponseWriter, to string) {
+	w.Header().Set("Location", to)
+	w.WriteHeader(http.StatusSeeOther)
 }
 
 func serveFiles(files fs.FS, cacheControl string) http.HandlerFunc {

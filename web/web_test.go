@@ -43,6 +43,8 @@ func TestTheRootLeadsToAChannel(t *testing.T) {
 	for typed, want := range map[string]string{"+News+": "./news", "": "../", "//a.example/?": "./%2F%2Fa.example%2F%3F"} {
 		require.Equal(t, want, get(h, "/watch/?channel="+typed).Header().Get("Location"))
 	}
+	require.Equal(t, "../news", get(h, "/watch/news/").Header().Get("Location"))
+	require.Equal(t, http.StatusNotFound, get(h, "/watch/news/more").Code)
 }
 
 func TestLibrariesArePinnedWhereverTheyComeFrom(t *testing.T) {

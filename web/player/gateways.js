@@ -2,6 +2,12 @@ const maxAttempts = 4;
 // A 4xx may be a proxy's own, so a request is refused only once so many gateways have given one.
 const refusalsNeeded = 2;
 const maxBytes = 32 << 20;
+// A request that the network has swallowed is given up after this long, which bounds the wait after a drop.
+const plainSilenceMs = 2000;
+// A blocking reload is silent until the next segment is listed, which takes 2 s.
+const heldSilenceMs = 2500;
+// So long before it gives a playlist up, the player asks whether the gateway answers at all.
+const probeMs = 1000;
 // A request that is silent for hedgeMs is made at the next gateway too. Each false alarm doubles that, up to slowestHedgeMs.
 const hedgeMs = 500;
 const slowestHedgeMs = 2000;
@@ -124,13 +130,15 @@ export class Gateways {
  * @param {Attempt} attempt
  * @param {string} path
  * @param {object} [options]
- * @param {number} [options.silenceMs] a little longer than a segment unless set, since a blocking reload waits for one
+ * @param {number} [options.silenceMs]
  * @param {boolean} [options.held] the gateway may hold the request, so its silence is no reason to ask another,
  *   unless it is overdue
  * @param {(loaded: number, total: number) => void} [options.onProgress] called first when the headers arrive
  */
-export async function download(attempt, path, { silenceMs = 2500, held = false, onProgress } = {}) {
+export async function download(attempt, path, options = {}) {
+  const { held = false, silenceMs = held ? heldSilenceMs : plainSilenceMs, onProgress } = options;
   const stop = new AbortController();
+  const signal = AbortSignal.any([attempt.signal, stop.signal]);
   /** @type {ReturnType<typeof setTimeout>[]} */
   let timers = [];
   let hedged = false;
@@ -147,8 +155,13 @@ export async function download(attempt, path, { silenceMs = 2500, held = false, 
     if (hedging) timers.push(setTimeout(hedge, attempt.hedgeMs));
   };
   listen(!held || attempt.overdue);
+  // A gateway holds a plain read of a playlist while the ledger is out. That is not the viewer's connection.
+  let alive = false;
+  const probe = async () => (alive = await answers(attempt.base, signal));
+  if (path.endsWith(".m3u8")) timers.push(setTimeout(probe, silenceMs - probeMs));
   try {
-    const response = await fetch(attempt.base + path, { signal: AbortSignal.any([attempt.signal, stop.signal]) });
+    // The browser's cache would give a bad copy again, and make a retry wait for the request that hangs.
+    const response = await fetch(attempt.base + path, { signal, cache: "no-store" });
     if (!response.ok || !response.body) throw new HttpError(response.status, await response.text());
     const reader = response.body.getReader();
     const chunks = [];
@@ -162,9 +175,7 @@ export async function download(attempt, path, { silenceMs = 2500, held = false, 
     }
     throw new Error(`the response is over the limit of ${maxBytes} bytes`);
   } catch (error) {
-    // A gateway holds a plain read of a playlist while the ledger is out. That is not the viewer's connection.
-    const waitsForLedger = error instanceof Silence && path.endsWith(".m3u8") && (await answers(attempt));
-    throw waitsForLedger ? new HttpError(503, "the gateway has no current playlist") : error;
+    throw error instanceof Silence && alive ? new HttpError(503, "the gateway has no current playlist") : error;
   } finally {
     timers.forEach(clearTimeout);
     stop.abort();
@@ -173,17 +184,7 @@ export async function download(attempt, path, { silenceMs = 2500, held = false, 
 
 /**
  * Reports whether a gateway answers at all. It refuses a channel's bare folder at once, without the ledger.
- * @param {Attempt} attempt
+ * @param {string} base
+ * @param {AbortSignal} signal
  */
-async function answers({ base, signal, hedgeMs }) {
-  try {
-    await fetch(base, {
-      method: "HEAD",
-      cache: "no-store",
-      signal: AbortSignal.any([signal, AbortSignal.timeout(hedgeMs)]),
-    });
-    return true;
-  } catch {
-    return false;
-  }
-}
+const answers = (base, signal) => fetch(base, { method: "HEAD", cache: "no-store", signal }).then(Boolean, () => false);

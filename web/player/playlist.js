@@ -1,64 +1,63 @@
-// The little that the player reads in a playlist itself. hls.js reads the rest.
-
-/** @type {(text: string, tag: string) => number} */
-const numberOf = (text, tag) => Number(new RegExp(`^#EXT-X-${tag}:(\\d+)`, "m").exec(text)?.[1] ?? 0);
+// Reads the playlists that gateways write. They are not signed, so they only say what to ask for.
+import { HttpError } from "./gateways.js";
 
 /**
- * Splits a playlist into its head, each segment's lines, and what follows them.
- * @param {string} text
+ * @typedef {{position: number, seconds: number, path: string, gap: boolean, discontinuity: boolean}} Entry
+ * @typedef {{entries: Entry[], first: number, next: number, ended: boolean}} Playlist
+ * @typedef {{name: string, bitsPerSecond: number, codecs: string, picture: boolean}} Rendition
  */
-function split(text) {
-  const start = text.search(/^#(EXTINF|EXT-X-(DISCONTINUITY$|PROGRAM-DATE-TIME|GAP))/m);
-  if (start < 0) return { head: text, segments: [], tail: "" };
-  const segments = text.slice(start).split(/(?<=^[^#\n].*\n)/m);
-  const tail = segments.at(-1)?.includes("#EXTINF") ? "" : (segments.pop() ?? "");
-  return { head: text.slice(0, start), segments, tail };
+
+/**
+ * Splits a playlist into its URIs, each with the tags that stand before it.
+ * @param {Uint8Array} bytes
+ */
+function split(bytes) {
+  const text = new TextDecoder().decode(bytes).replaceAll("\r", "");
+  // A proxy may answer with a page of its own, and that is a reason to ask another gateway.
+  if (!text.startsWith("#EXTM3U")) throw new HttpError(502, "the answer is not a playlist");
+  const items = [...text.matchAll(/((?:^#.*\n)+)([^#\n].*)/gm)].map(([, tags, uri]) => ({ tags, uri }));
+  return { text, items };
+}
+
+/** @type {(bytes: Uint8Array) => Playlist} */
+export function parsePlaylist(bytes) {
+  const { text, items } = split(bytes);
+  const first = Number(/^#EXT-X-MEDIA-SEQUENCE:(\d+)/m.exec(text)?.[1] ?? 0);
+  const entries = items.map(({ tags, uri }, i) => ({
+    position: first + i,
+    seconds: Number(/^#EXTINF:(\d+(\.\d+)?)/m.exec(tags)?.[1] ?? 0),
+    path: uri,
+    gap: /^#EXT-X-GAP$/m.test(tags),
+    discontinuity: /^#EXT-X-DISCONTINUITY$/m.test(tags),
+  }));
+  return { entries, first, next: first + entries.length, ended: /^#EXT-X-ENDLIST$/m.test(text) };
 }
 
 /**
- * Returns the position that a playlist will list next.
- * @param {string} text
+ * Returns the renditions of index.m3u8, lowest first.
+ * @type {(bytes: Uint8Array) => Rendition[]}
  */
-export const endOf = (text) => numberOf(text, "MEDIA-SEQUENCE") + split(text).segments.length;
-
-/** @type {(text: string, position: number, gap: boolean) => number[]} */
-function positionsFrom(text, position, gap) {
-  const first = numberOf(text, "MEDIA-SEQUENCE");
-  return split(text).segments.flatMap((lines, i) =>
-    first + i >= position && /^#EXT-X-GAP$/m.test(lines) === gap ? [first + i] : [],
-  );
+export function parseIndex(bytes) {
+  const renditions = split(bytes).items.map(({ tags, uri }) => ({
+    name: uri.replace(/\.m3u8$/, ""),
+    bitsPerSecond: Number(/[:,]BANDWIDTH=(\d+)/.exec(tags)?.[1] ?? 0),
+    codecs: /CODECS="([^"]*)"/.exec(tags)?.[1] ?? "",
+    picture: tags.includes("RESOLUTION="),
+  }));
+  return renditions.sort((a, b) => a.bitsPerSecond - b.bitsPerSecond);
 }
 
-/**
- * Returns the first position from this one on that has something to play, if there is one.
- * @type {(text: string, position: number) => number | undefined}
- */
-export const playableFrom = (text, position) => positionsFrom(text, position, false).at(0);
-
-/** @type {(text: string, position: number) => number[]} */
-export const gapsFrom = (text, position) => positionsFrom(text, position, true);
+/** @param {{seconds: number}[]} segments */
+export const secondsOf = (segments) => segments.reduce((sum, segment) => sum + segment.seconds, 0);
 
 /**
- * Names the renditions of a multivariant playlist, lowest first.
- * @param {string} text
+ * Returns the fewest of the last segments that last so many seconds, or all of them.
+ * @template {{seconds: number}} T
+ * @param {T[]} segments
+ * @param {number} seconds
  */
-export const renditionsIn = (text) =>
-  [...text.matchAll(/^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n(.*)\.m3u8$/gm)]
-    .sort((a, b) => Number(a[1]) - Number(b[1]))
-    .map((match) => decodeURIComponent(match[2]));
-
-/**
- * Leaves out the segments before a position, even if that leaves none.
- * @type {(text: string, position: number) => string}
- */
-export function startingAt(text, position) {
-  const first = Math.min(position, endOf(text));
-  const count = first - numberOf(text, "MEDIA-SEQUENCE");
-  if (count <= 0) return text;
-  const { head, segments, tail } = split(text);
-  const breaks = segments.splice(0, count).filter((lines) => /^#EXT-X-DISCONTINUITY$/m.test(lines)).length;
-  const renumbered = head
-    .replace(/(?<=^#EXT-X-MEDIA-SEQUENCE:)\d+/m, String(first))
-    .replace(/(?<=^#EXT-X-DISCONTINUITY-SEQUENCE:)\d+/m, (before) => String(Number(before) + breaks));
-  return renumbered + segments.join("") + tail;
+export function lastSeconds(segments, seconds) {
+  let from = segments.length;
+  for (let sum = 0; from > 0 && sum < seconds; ) sum += segments[--from].seconds;
+  return segments.slice(from);
 }

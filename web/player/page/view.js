@@ -1,13 +1,17 @@
 // All that the page shows. Names and errors come from the network, so they are only ever set as text.
-/** @import { Liveness } from "./liveness.js" */
-/** @import { Verdict, Wanted } from "./proof.js" */
-/** @import { State } from "./states.js" */
-import { audioRendition } from "./proof.js";
+/** @import { Liveness } from "../liveness.js" */
+/** @import { Status } from "../player.js" */
+/** @import { Verdict, Wanted } from "../proof.js" */
+/** @import { Words } from "./states.js" */
+import { audioRendition } from "../proof.js";
+import { states } from "./states.js";
 
 const tiles = 24;
 const alertMs = 15_000;
 let alertTimer = 0;
 let keyOrigin = "";
+/** @type {Verdict | undefined} */
+let shown;
 
 /** @param {string} id */
 export const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -27,14 +31,22 @@ function count(id) {
   element(id).classList.add("counted");
 }
 
-/** @param {State} state */
-export function showState({ tone, label, notice, picture }) {
+/** @param {Words} words */
+export function showState({ tone, label, notice, verified }) {
   element("state").dataset.state = tone;
   setText("state", label);
   setText("notice", notice);
-  element("chain").toggleAttribute("data-current", picture);
-  element("liveness").hidden = !picture;
-  element("past").hidden = picture || !element("chain").dataset.position;
+  element("chain").toggleAttribute("data-current", verified);
+  element("liveness").hidden = !verified;
+  element("past").hidden = verified || !element("chain").dataset.position;
+}
+
+/** @param {Status} status */
+export function showStatus({ state, onScreen, liveness }) {
+  if (onScreen && onScreen !== shown) showPlaying(onScreen);
+  shown = onScreen;
+  if (liveness) showDelay(liveness);
+  showState(states[state]);
 }
 
 /** @param {string} base */
@@ -74,7 +86,7 @@ function workerNote(v) {
 }
 
 /** @param {Liveness} liveness */
-export function showDelay({ state, text, detail }) {
+function showDelay({ state, text, detail }) {
   setText("liveness", text);
   setText("time-note", detail);
   element("liveness").title = detail;
@@ -85,7 +97,7 @@ export function showDelay({ state, text, detail }) {
  * Shows the chain behind the segment that is on screen.
  * @param {Verdict} v
  */
-export function showPlaying(v) {
+function showPlaying(v) {
   element("chain").dataset.position = String(v.position);
   setText("subject", `segment ${v.position}, ${v.rendition}`);
   setText("network-note", `${keyOrigin} It certifies the broadcaster and the gateway.`);

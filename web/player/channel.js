@@ -1,0 +1,123 @@
+// Each request that the player makes about a channel. Any gateway may answer it.
+/** @import { Attempt, Gateways } from "./gateways.js" */
+/** @import { Entry } from "./playlist.js" */
+/** @import { Wanted } from "./proof.js" */
+import { download, HttpError, Silence } from "./gateways.js";
+import { parseIndex, parsePlaylist } from "./playlist.js";
+import { claimOf, verifySegment } from "./proof.js";
+
+/** A gateway holds index.m3u8 for up to 6 s at the start of a broadcast. */
+const indexSilenceMs = 8000;
+
+/**
+ * How far a download has come. Its time runs from the first byte, so a dead gateway does not count as a slow link.
+ * @typedef {{loaded: number, total: number, ms: number}} Progress
+ */
+
+/** A segment failed its proof. */
+export class Refusal extends Error {}
+
+/** @param {unknown} error */
+export const isNoRendition = (error) => error instanceof HttpError && error.message.includes("no such rendition");
+
+/** Reports whether a blocking reload failed only because its position has not come. @param {unknown} error */
+const isNotYetListed = (error) =>
+  error instanceof Silence || (error instanceof HttpError && (error.status === 400 || /is late/.test(error.message)));
+
+export class Channel {
+  #identity;
+  #gateways;
+  #onRefused;
+
+  /**
+   * @param {{network: string, channel: string}} identity what each proof must name
+   * @param {Gateways} gateways
+   * @param {(wanted: Wanted, error: Error) => void} onRefused is called for each copy that fails its proof
+   */
+  constructor(identity, gateways, onRefused) {
+    this.#identity = identity;
+    this.#gateways = gateways;
+    this.#onRefused = onRefused;
+  }
+
+  /** @param {AbortSignal} signal */
+  renditions(signal) {
+    const options = { silenceMs: indexSilenceMs, held: true };
+    return this.#gateways.withFailover(signal, (at) => download(at, "index.m3u8", options).then(parseIndex));
+  }
+
+  /**
+   * Reads a rendition's playlist. Given a position, it first waits a while for that to be listed.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} [awaited]
+   */
+  playlist(signal, rendition, awaited) {
+    const path = `${rendition}.m3u8`;
+    /** @param {Attempt} at */
+    const read = async (at) => {
+      if (awaited === undefined) return download(at, path);
+      try {
+        return await download(at, `${path}?_HLS_msn=${awaited}`, { held: true });
+      } catch (error) {
+        if (!isNotYetListed(error)) throw error;
+        return download(at, path); // A late segment is no reason to leave a gateway. This tells it from a dead one.
+      }
+    };
+    return this.#gateways.withFailover(signal, (at) => read(at).then(parsePlaylist));
+  }
+
+  /**
+   * Moves to another gateway if that lists a position which the one in use lacks, as behind a cache that is stuck.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} position
+   */
+  async lookElsewhere(signal, rendition, position) {
+    /** @param {Attempt} at */
+    const look = async (at) => {
+      const { next } = parsePlaylist(await download(at, `${rendition}.m3u8`));
+      if (next <= position) throw new HttpError(404, "it lists nothing newer");
+    };
+    await this.#gateways.withFailover(signal, look).catch(() => {}); // Then the channel has stopped.
+  }
+
+  /**
+   * Returns the time that a position's proof claims, or 0 if it names none. It checks nothing.
+   * @param {AbortSignal} signal
+   * @param {number} position
+   */
+  claimedTime(signal, position) {
+    return this.#gateways.withFailover(signal, async (at) => claimOf(await download(at, `${position}.proof`)).time);
+  }
+
+  /**
+   * Returns a segment's bytes only if its proof holds.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {Entry} entry
+   * @param {(progress: Progress) => void} onProgress
+   */
+  segment(signal, rendition, { position, path }, onProgress) {
+    const wanted = { ...this.#identity, position, rendition };
+    return this.#gateways.withFailover(signal, async (at) => {
+      let began = 0;
+      /** @type {(loaded: number, total: number) => void} */
+      const report = (loaded, total) => {
+        began ||= performance.now();
+        onProgress({ loaded, total, ms: performance.now() - began });
+      };
+      const [bytes, proof] = await Promise.all([
+        download(at, path, { onProgress: report }),
+        download(at, `${position}.proof`),
+      ]);
+      try {
+        return { bytes, verdict: verifySegment(wanted, proof, bytes) };
+      } catch (error) {
+        const cause = /** @type {Error} */ (error);
+        this.#onRefused(wanted, cause);
+        throw new Refusal(cause.message);
+      }
+    });
+  }
+}

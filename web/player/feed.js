@@ -1,0 +1,317 @@
+// Follows a channel, and hands on its verified segments in order.
+//
+// All of the player's recovery is the loop in run. Each step reads the playlist afresh, and takes the next segment that
+// it can. A step that fails changes nothing, and is made again. So there is no error from which it cannot go on.
+/** @import { Channel, Progress } from "./channel.js" */
+/** @import { Ladder } from "./ladder.js" */
+/** @import { Entry, Playlist } from "./playlist.js" */
+/** @import { Verdict } from "./proof.js" */
+import { isNoRendition, Refusal } from "./channel.js";
+import { HttpError } from "./gateways.js";
+import { lastSeconds, secondsOf } from "./playlist.js";
+import { audioRendition } from "./proof.js";
+import { sleep } from "./sleep.js";
+
+const segmentSeconds = 2;
+/** Steps that bring nothing are this far apart at first, and twice as far each time, up to longestPauseMs. */
+const firstPauseMs = 100;
+const longestPauseMs = 1000;
+/** A segment that has failed this often is left out, if the viewer has nothing to play and a later one is listed. */
+const skipAfterFailures = 3;
+/** A run of missing segments is over once none has been seen for this long. */
+const missingLastsMs = 6000;
+const ladderEveryMs = 10_000;
+const lookElsewhereEveryMs = 5000;
+/** A download's speed is not judged before this. */
+const judgeAfterMs = 700;
+
+/**
+ * `continues` says that its timestamps run on from those of the segment that was handed on before it.
+ * @typedef {{verdict: Verdict, bytes: Uint8Array, seconds: number, continues: boolean}} Segment
+ *
+ * Why no video is coming.
+ * @typedef {"loading" | "starting" | "late" | "buffering" | "slow" | "slowAtLowest" | "gaps" | "silent" | "ended" |
+ *   "offAir" | "noChannel" | "unreachable" | "unavailable" | "refused" | "undecodable"} Cause
+ *
+ * @typedef {object} Viewer
+ * @property {() => {keep: number, limit: number} | undefined} liveDelay is for one who follows the live edge. When
+ *   over `limit` seconds wait to be fetched, all but the last `keep` are left out.
+ * @property {() => boolean} starved
+ * @property {() => boolean} full
+ * @property {(codecs: string) => boolean} canDecode
+ * @property {(segment: Segment) => void} onSegment
+ * @property {(position: number) => void} onGap
+ */
+
+class Undecodable extends Error {}
+
+/**
+ * Explains a request that failed at every gateway.
+ * @type {(error: unknown) => Cause}
+ */
+function causeOf(error) {
+  if (error instanceof Refusal) return "refused";
+  if (error instanceof Undecodable) return "undecodable";
+  if (!(error instanceof HttpError)) return "unreachable";
+  // No channel's name needs an escape or has a capital.
+  if (/no such channel|paths are in lower case/.test(error.message)) return "noChannel";
+  if (error.message.includes("not on air")) return "offAir";
+  return /is late|no such (segment|rendition)/.test(error.message) ? "late" : "unavailable";
+}
+
+export class Feed {
+  #channel;
+  #ladder;
+  #viewer;
+  /** Aborting it ends the step that is under way, or the pause after it. */
+  #step = new AbortController();
+  /** @type {number | undefined} the position to fetch next, once a playlist has been read */
+  #next;
+  /** @type {Verdict | undefined} the last that was handed on */
+  #last;
+  /** @type {Playlist | undefined} the last that was read */
+  #playlist;
+  /** When a playlist was first seen to reach as far as that one. */
+  #grewAt = 0;
+  /** @type {Cause | undefined} why the last step failed */
+  #failure;
+  /** @type {{cause: "gaps" | "silent", at: number} | undefined} the last position that had nothing to play */
+  #missing;
+  /** How often the segment at #next could not be fetched. */
+  #failures = 0;
+  /** @type {{rendition: string, slow: boolean} | undefined} */
+  #download;
+  #lastDownloadWasSlow = false;
+  #ladderDueAt = 0;
+  #lookedElsewhereAt = 0;
+
+  /**
+   * @param {Channel} channel
+   * @param {Ladder} ladder
+   * @param {Viewer} viewer
+   */
+  constructor(channel, ladder, viewer) {
+    this.#channel = channel;
+    this.#ladder = ladder;
+    this.#viewer = viewer;
+  }
+
+  /** @param {AbortSignal} signal ends it */
+  async run(signal) {
+    signal.addEventListener("abort", () => this.interrupt());
+    for (let pauseMs = firstPauseMs; !signal.aborted; ) {
+      this.#step = new AbortController();
+      const [step, began] = [this.#step.signal, performance.now()];
+      let advanced = false;
+      try {
+        advanced = await this.#advance(step, signal);
+        this.#failure = undefined;
+      } catch (error) {
+        if (!step.aborted) this.#failure = causeOf(error);
+      }
+      if (!advanced) await sleep(began + pauseMs - performance.now(), step);
+      pauseMs = advanced ? firstPauseMs : Math.min(2 * pauseMs, longestPauseMs);
+    }
+  }
+
+  /** Gives up the request that is under way, since what the viewer wants has changed. */
+  interrupt() {
+    this.#step.abort();
+  }
+
+  /** Goes on from a position, or from the oldest that is listed if that has gone. @param {number} position */
+  seek(position) {
+    [this.#next, this.#last, this.#failures] = [position, undefined, 0];
+    this.interrupt();
+  }
+
+  /** Whether the broadcast is over. */
+  get over() {
+    return this.#playlist?.ended === true;
+  }
+
+  /** Whether it is, and all of it has been handed on. */
+  get exhausted() {
+    return this.over && this.backlog === 0;
+  }
+
+  /** The seconds that have been listed, and not yet handed on. */
+  get backlog() {
+    const [playlist, next] = [this.#playlist, this.#next];
+    if (!playlist || next === undefined) return 0;
+    const gone = Math.max(playlist.first - next, 0) * segmentSeconds;
+    return gone + secondsOf(playlist.entries.filter(({ position }) => position >= next));
+  }
+
+  /** The seconds since the newest segment was listed. */
+  get age() {
+    return (performance.now() - this.#grewAt) / 1000;
+  }
+
+  /** @returns {Cause} */
+  get cause() {
+    const download = this.#download;
+    if (download?.slow) return this.#ladder.hasLower(download.rendition) ? "slow" : "slowAtLowest";
+    if (this.#failure) return this.#failure;
+    if (this.exhausted) return "ended";
+    if (this.#missing && performance.now() - this.#missing.at < missingLastsMs) return this.#missing.cause;
+    if (download || this.backlog > 0) return this.#last ? "buffering" : "loading";
+    if (this.#last) return "late";
+    return this.#playlist ? "starting" : "loading";
+  }
+
+  /**
+   * Makes one step, and reports whether it got past a position.
+   * @param {AbortSignal} step
+   * @param {AbortSignal} life
+   */
+  async #advance(step, life) {
+    if (this.#ladder.empty) await this.#readLadder(step);
+    else if (performance.now() >= this.#ladderDueAt) this.#readLadder(life).catch(() => {}); // The old one will do.
+
+    const [best, ...others] = this.#ladder.preference();
+    const mayWait = !this.#failure && this.#playlist?.ended === false && this.backlog === 0;
+    const playlist = await this.#read(step, best, mayWait ? this.#next : undefined);
+    if (!playlist) return false;
+    const position = this.#place(playlist);
+    const entry = playlist.entries[position - playlist.first];
+    if (!entry) {
+      await this.#doubtIdleness(step, best, playlist, position);
+      return false;
+    }
+    if (this.#viewer.full()) return false;
+    if (entry.discontinuity || entry.gap) this.#ladderDueAt = Math.min(this.#ladderDueAt, this.#grewAt);
+
+    const found = entry.gap ? await this.#findElsewhere(step, others, position) : { rendition: best, entry };
+    if (!found) {
+      this.#missing = { cause: "gaps", at: performance.now() };
+      this.#viewer.onGap(position);
+    } else if (this.#ladder.soundOnly && found.rendition !== audioRendition) {
+      this.#missing = { cause: "silent", at: performance.now() };
+    } else {
+      this.#handOn(found.entry, await this.#fetch(step, found.rendition, found.entry));
+    }
+    [this.#next, this.#failures] = [position + 1, 0];
+    return true;
+  }
+
+  /** @param {AbortSignal} signal */
+  async #readLadder(signal) {
+    this.#ladderDueAt = performance.now() + ladderEveryMs;
+    const playable = (await this.#channel.renditions(signal)).filter(({ codecs }) => this.#viewer.canDecode(codecs));
+    if (playable.length === 0) throw new Undecodable();
+    this.#ladder.set(playable);
+  }
+
+  /**
+   * Returns a rendition's playlist, or nothing if the channel no longer has that rendition.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} [awaited]
+   */
+  async #read(signal, rendition, awaited) {
+    try {
+      return await this.#channel.playlist(signal, rendition, awaited);
+    } catch (error) {
+      if (!isNoRendition(error)) throw error;
+      this.#ladder.remove(rendition);
+      this.#ladderDueAt = 0;
+    }
+  }
+
+  /** Notes a playlist, and returns the position to fetch next. @param {Playlist} playlist */
+  #place(playlist) {
+    if (playlist.next !== this.#playlist?.next) this.#grewAt = performance.now();
+    this.#playlist = playlist;
+    const delay = playlist.ended ? undefined : this.#viewer.liveDelay();
+    let next = this.#next ?? playlist.first;
+    if (delay && (this.#next === undefined || this.backlog > delay.limit)) {
+      next = lastSeconds(playlist.entries, delay.keep)[0]?.position ?? next;
+    } else if (this.#failures >= skipAfterFailures && this.#viewer.starved() && next + 1 < playlist.next) {
+      next++;
+    }
+    this.#next = Math.max(next, playlist.first);
+    return this.#next;
+  }
+
+  /**
+   * A playlist may have nothing new though the channel has: a cache is stuck, or a restore has taken positions back.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {Playlist} playlist
+   * @param {number} position
+   */
+  async #doubtIdleness(signal, rendition, playlist, position) {
+    const newest = playlist.entries.findLast(({ gap }) => !gap);
+    if (newest && playlist.next < position) {
+      // An old copy of the playlist ends early too, but not with video that is later than what has been played.
+      const time = await this.#channel.claimedTime(signal, newest.position).catch(() => -1);
+      if (time === 0 || time > (this.#last?.time ?? 0)) [this.#next, this.#last] = [undefined, undefined];
+    }
+    if (performance.now() - Math.max(this.#grewAt, this.#lookedElsewhereAt) < lookElsewhereEveryMs) return;
+    this.#lookedElsewhereAt = performance.now();
+    await this.#channel.lookElsewhere(signal, rendition, position);
+  }
+
+  /**
+   * Returns the first of these renditions that has a position. A network that is short of workers leaves some out.
+   * @param {AbortSignal} signal
+   * @param {string[]} renditions
+   * @param {number} position
+   */
+  async #findElsewhere(signal, renditions, position) {
+    const playlists = await Promise.all(renditions.map((rendition) => this.#read(signal, rendition, position)));
+    for (const [i, playlist] of playlists.entries()) {
+      const entry = playlist?.entries[position - playlist.first];
+      if (entry && !entry.gap) return { rendition: renditions[i], entry };
+    }
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {Entry} entry
+   */
+  async #fetch(signal, rendition, entry) {
+    const download = { rendition, slow: false };
+    const allowedMs = 1000 * Math.max(entry.seconds, 1);
+    /** @type {Progress} */
+    let progress = { loaded: 0, total: 0, ms: 0 };
+    /** @param {Progress} now */
+    const onProgress = (now) => {
+      progress = now;
+      download.slow = this.#lastDownloadWasSlow || now.ms > allowedMs;
+      const remainingMs = (now.ms * (now.total - now.loaded)) / now.loaded;
+      if (now.ms > judgeAfterMs && remainingMs > allowedMs) this.#stepDown(now);
+    };
+    this.#download = download;
+    try {
+      const segment = await this.#channel.segment(signal, rendition, entry, onProgress);
+      this.#ladder.measure(progress);
+      this.#lastDownloadWasSlow = progress.ms > allowedMs;
+      return segment;
+    } catch (error) {
+      if (!signal.aborted) this.#failures++;
+      throw error;
+    } finally {
+      this.#download = undefined;
+    }
+  }
+
+  /** Gives a slow download up, if Auto would choose a lower rendition at its speed. @param {Progress} progress */
+  #stepDown(progress) {
+    const [before] = this.#ladder.preference();
+    this.#ladder.measure(progress);
+    if (this.#ladder.hasLower(before) && this.#ladder.preference().indexOf(before) > 0) this.interrupt();
+  }
+
+  /**
+   * @param {Entry} entry
+   * @param {{bytes: Uint8Array, verdict: Verdict}} fetched
+   */
+  #handOn({ position, seconds, discontinuity }, { bytes, verdict }) {
+    const continues = !discontinuity && this.#last?.position === position - 1;
+    [this.#last, this.#missing] = [verdict, undefined];
+    this.#viewer.onSegment({ verdict, bytes, seconds, continues });
+  }
+}

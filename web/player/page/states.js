@@ -1,0 +1,40 @@
+// The words for each state of the player: a label for the status line and, where there is no picture, a sentence.
+/** @import { State } from "../player.js" */
+
+/**
+ * `verified` says that the viewer is on a verified segment, so that its proof and its delay are shown.
+ * @typedef {{tone: "loading" | "playing" | "waiting" | "failed", label: string, notice: string, verified: boolean}} Words
+ */
+
+/** @type {(tone: Words["tone"], label: string, notice?: string) => Words} */
+const say = (tone, label, notice = "") => ({ tone, label, notice, verified: false });
+/** @type {typeof say} */
+const watching = (...parts) => ({ ...say(...parts), verified: true });
+
+/** @type {Record<State | "wrongKey" | "malformedKey" | "unsupported", Words>} */
+export const states = {
+  loading: say("loading", "Loading"),
+  playing: watching("playing", "Playing, verified"),
+  soundOnly: watching("playing", "Playing, verified", "Sound only. Choose a quality to see the picture."),
+  noPicture: watching("playing", "Playing, verified", "This broadcast has sound, but no picture."),
+  buffering: watching("loading", "Buffering"),
+  paused: watching("waiting", "Paused"),
+  pausedBeforeNext: say("waiting", "Paused", "A new broadcast has begun."),
+  ready: say("waiting", "Paused", "Press play to watch."),
+  slow: say("waiting", "Buffering", "The video is arriving too slowly. A lower quality may help."),
+  slowAtLowest: say("waiting", "Buffering", "The video is arriving too slowly, even at its lowest quality."),
+  starting: say("waiting", "Starting", "The broadcast has no video yet. It will play as soon as it has."),
+  late: say("waiting", "Waiting for video", "The broadcast's next seconds are late. It will go on when they come."),
+  gaps: say("waiting", "Waiting for video", "The broadcast is losing video on its way. It will go on when it can."),
+  silent: say("waiting", "No sound", "This broadcast has no sound. Choose a quality to see the picture."),
+  offAir: say("waiting", "The channel is not on air", "This channel is not on air. It will play as soon as it is."),
+  ended: say("waiting", "The broadcast has ended", "The broadcast has ended. The next one will play here."),
+  noChannel: say("failed", "No such channel", "There is no channel of this name. Check the link."),
+  unreachable: say("failed", "No connection", "No gateway answers. Check your connection. The player keeps trying."),
+  unavailable: say("failed", "Unavailable", "The network cannot serve this channel now. The player keeps trying."),
+  refused: say("failed", "Not verified", "The video fails its proof, so it is not shown. The player keeps trying."),
+  undecodable: say("failed", "Cannot play", "This browser cannot decode the video. The player keeps trying."),
+  wrongKey: say("failed", "Wrong key", "The key in this link is not that of the network which signed this video."),
+  malformedKey: say("failed", "Wrong key", "The key in this link is not 64 hex digits. Ask for the link again."),
+  unsupported: say("failed", "Cannot play", "This browser lacks Media Source Extensions, which proofs need."),
+};

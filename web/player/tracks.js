@@ -1,0 +1,39 @@
+// Finds out which tracks a segment has. A browser fixes them at the first segment, and plays only where it has them all.
+
+const packetBytes = 188;
+const programMapTable = 2;
+
+/**
+ * Maps each PID of a program map table to its stream type.
+ * @param {Uint8Array} table
+ */
+function streamTypes(table) {
+  /** @param {number} at */
+  const length = (at) => ((table[at] & 0x0f) << 8) | table[at + 1];
+  const end = Math.min(3 + length(1) - 4, table.length); // Its last four bytes are a checksum.
+  const types = new Map();
+  for (let at = 12 + length(10); at < end; at += 5 + length(at + 3)) {
+    types.set(((table[at + 1] & 0x1f) << 8) | table[at + 2], table[at]);
+  }
+  return types;
+}
+
+/**
+ * Returns the stream type of an MPEG-TS segment's video and of its audio, or 0 for one of which it has no frame.
+ * @param {Uint8Array} segment
+ */
+export function tracksOf(segment) {
+  const tracks = { video: 0, audio: 0 };
+  let types = new Map();
+  for (let at = 0; at + packetBytes <= segment.length; at += packetBytes) {
+    const startsUnit = segment[at + 1] & 0x40;
+    if (!startsUnit) continue;
+    const pid = ((segment[at + 1] & 0x1f) << 8) | segment[at + 2];
+    const adaptationBytes = segment[at + 3] & 0x20 ? 1 + segment[at + 4] : 0;
+    const payload = segment.subarray(at + 4 + adaptationBytes, at + packetBytes);
+    const table = payload.subarray(1 + payload[0]);
+    if (types.has(pid)) tracks[(payload[3] & 0xf0) === 0xe0 ? "video" : "audio"] = types.get(pid);
+    else if (table[0] === programMapTable) types = streamTypes(table);
+  }
+  return tracks;
+}
