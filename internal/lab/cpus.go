@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
@@ -46,6 +47,36 @@ func (h *Host) pin(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("taskset (cpus needs the package util-linux): %w: %s", err, output)
 	}
+	return nil
+}
+
+// hogCores runs the budgets' hogs on the cores of this host's nodes.
+func (h *Host) hogCores(ctx context.Context) error {
+	var hogs errgroup.Group
+	for _, b := range h.Plan.Budgets {
+		i := slices.IndexFunc(b.Nodes, func(name string) bool { return h.nodes[name] != nil })
+		if i < 0 {
+			continue
+		}
+		for range b.Hogs.Count {
+			hogs.Go(func() error { return h.hog(ctx, h.nodes[b.Nodes[i]].Launcher, b.Hogs) })
+		}
+	}
+	return hogs.Wait()
+}
+
+// hog keeps a core busy. Its loop also ends if the lab is killed.
+func (h *Host) hog(ctx context.Context, launcher []string, when scenario.Hogs) error {
+	if !h.clock.Sleep(ctx, scenario.Seconds(when.AtS)) {
+		return nil
+	}
+	args := slices.Concat(launcher, []string{"sh", "-c", "while kill -0 $PPID; do :; done"})
+	loop := exec.CommandContext(ctx, args[0], args[1:]...)
+	if err := loop.Start(); err != nil {
+		return fmt.Errorf("cpus: start a hog: %w", err)
+	}
+	h.clock.Sleep(ctx, min(h.Plan.Duration, scenario.Seconds(when.AtS+when.ForS)))
+	_, _ = loop.Process.Kill(), loop.Wait() // It can only end by a signal.
 	return nil
 }
 

@@ -172,9 +172,13 @@ func (h *Host) play(ctx context.Context) error {
 	var faultErr error
 	load.Go(func() error { faultErr = h.injectFaults(loading); return nil })
 	load.Go(func() error { return h.squeeze(loading) })
+	load.Go(func() error { return h.hogCores(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
 		load.Go(func() error { h.meterStages(loading, n); return nil })
+	}
+	for _, n := range h.local(h.Cluster.Ledgers) {
+		load.Go(func() error { h.meterLedger(loading, n); return nil })
 	}
 	load.Go(func() error { return h.profile(loading) })
 	if h.isAdmin() {

@@ -32,7 +32,13 @@ type callLink struct {
 
 	mu      sync.Mutex
 	lastID  uint64
-	waiting map[uint64]chan *http.Response
+	waiting map[uint64]chan reply
+}
+
+type reply struct {
+	status  int
+	headers http.Header
+	body    []byte
 }
 
 // NewCaller takes a config from Identity.ClientTLS that names CallProtocol.
@@ -57,7 +63,7 @@ func (c *Caller) link(address string) *callLink {
 		return l
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	l := &callLink{ready: make(chan struct{}), ended: make(chan struct{}), stop: stop, waiting: map[uint64]chan *http.Response{}}
+	l := &callLink{ready: make(chan struct{}), ended: make(chan struct{}), stop: stop, waiting: map[uint64]chan reply{}}
 	c.links[address] = l
 	go func() {
 		defer close(l.ended)
@@ -86,21 +92,21 @@ func (l *callLink) run(ctx context.Context, address string, config *tls.Config) 
 			return fmt.Errorf("the link to %s ended: %w", address, err)
 		}
 		if answer := l.take(head.ID); answer != nil {
-			answer <- &http.Response{StatusCode: int(head.Status), Header: headers, Body: io.NopCloser(bytes.NewReader(body))}
+			answer <- reply{int(head.Status), headers, body}
 		}
 	}
 }
 
-func (l *callLink) add() (id uint64, answer chan *http.Response) {
+func (l *callLink) add() (id uint64, answer chan reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lastID++
-	l.waiting[l.lastID] = make(chan *http.Response, 1)
+	l.waiting[l.lastID] = make(chan reply, 1)
 	return l.lastID, l.waiting[l.lastID]
 }
 
 // take returns nil if the call has been answered or given up.
-func (l *callLink) take(id uint64) chan *http.Response {
+func (l *callLink) take(id uint64) chan reply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer delete(l.waiting, id)
@@ -132,9 +138,9 @@ func (c *Caller) RoundTrip(request *http.Request) (*http.Response, error) {
 		}
 	})
 	select {
-	case response := <-answer:
+	case r := <-answer:
 		watch.Stop()
-		return response, nil
+		return &http.Response{StatusCode: r.status, Header: r.headers, Body: io.NopCloser(bytes.NewReader(r.body))}, nil
 	case <-l.ended:
 		return nil, l.err
 	case <-ctx.Done():

@@ -135,6 +135,21 @@ func (e *Stage) Fields(c *canon.Codec) {
 	times(c, &e.Took)
 }
 
+// A LedgerCount is how often one ledger node was called with a method, or its EvidenceBytes.
+type LedgerCount struct {
+	Name  string
+	Count uint64
+}
+
+// EvidenceBytes is the name of the LedgerCount of the evidence that a node took in.
+const EvidenceBytes = "evidence_bytes"
+
+// Fields implements canon.Value.
+func (e *LedgerCount) Fields(c *canon.Codec) {
+	c.String(&e.Name)
+	canon.U64(c, &e.Count)
+}
+
 // A Floor is the least CPU that a gateway could spend on one segment, measured during the run.
 type Floor struct {
 	HashedBytes, MovedBytes uint64

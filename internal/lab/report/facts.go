@@ -35,6 +35,8 @@ type facts struct {
 	ledger    *record.Inspection
 	// own sums up the gateways' own stages, by name.
 	own map[string]*record.Stage
+	// ledgerCounts sums up those of the nodes, by name.
+	ledgerCounts map[string]uint64
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -132,7 +134,7 @@ type book struct {
 }
 
 func gather(dir string) (f *facts, err error) {
-	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}}
+	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}, ledgerCounts: map[string]uint64{}}
 	f.own, f.references = map[string]*record.Stage{}, map[string]*record.Reference{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
@@ -237,6 +239,8 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 	case *record.Stage:
 		all := obtain(f.own, e.Name)
 		all.Segments, all.Took = all.Segments+e.Segments, all.Took+e.Took
+	case *record.LedgerCount:
+		f.ledgerCounts[e.Name] += e.Count
 	case *record.Floor:
 		f.floor = e
 	case *record.Reference:

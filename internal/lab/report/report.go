@@ -28,11 +28,12 @@ type Report struct {
 
 	Audience
 	Work
-	Cheats   Cheats   `json:"cheats"`
-	Funds    Funds    `json:"funds"`
-	Refunds  Refunds  `json:"refunds"`
-	Overload Overload `json:"overload"`
-	Video    *Video   `json:"video,omitempty"`
+	Cheats   Cheats     `json:"cheats"`
+	Funds    Funds      `json:"funds"`
+	Refunds  Refunds    `json:"refunds"`
+	Overload Overload   `json:"overload"`
+	Video    *Video     `json:"video,omitempty"`
+	Ledger   LedgerWork `json:"ledger"`
 	Costs
 
 	ViewerRequests int                        `json:"viewer_requests"`
@@ -103,7 +104,7 @@ func figures(dir string) (*Report, error) {
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
 	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()
-	r.Audience = t.Audience.figures()
+	r.Audience, r.Ledger = t.Audience.figures(), f.ledgerWork(r.Cheats.Caught)
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	cores := f.coresByWindow(len(t.Windows))
 	for i, w := range t.Windows {

@@ -141,6 +141,8 @@ func (r *Report) Summarize(w io.Writer) {
 	line("gateways", "%.2f cores, %v MB at most, %.0f channels a core", r.GatewayCores, r.GatewayPeakRSSMB, r.ChannelsPerGatewayCore)
 	line("others", "ledger %.2f cores, workers %.2f, audience %.2f; %d of %d viewer requests failed",
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)
+	line("ledger", "%.1f calls a second from each gateway, %.0f lists of disputes a second, %.1f calls to convict each cheat, %.1f MB of evidence",
+		r.Ledger.CallsPerGatewayS, r.Ledger.ListsPerS, r.Ledger.ConvictCallsPerCheat, r.Ledger.EvidenceMB)
 	if p := r.Packets; p.Shaped > 0 {
 		line("packets", "%d shaped, %d dropped by links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
 		if p.Late > p.Shaped/20 {

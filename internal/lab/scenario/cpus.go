@@ -10,12 +10,23 @@ type CPUs struct {
 	On     []string `yaml:"on"`
 	Cores  int      `yaml:"cores"`
 	Shared bool     `yaml:"shared"`
+	Hogs   Hogs     `yaml:"hogs"`
+}
+
+const maxHogs = 256
+
+// Hogs are busy loops that share a budget's cores with its nodes for a while.
+type Hogs struct {
+	Count int     `yaml:"count"`
+	AtS   float64 `yaml:"at_s"`
+	ForS  float64 `yaml:"for_s"`
 }
 
 // A Budget is some cores that only its nodes run on.
 type Budget struct {
 	Nodes []string
 	Cores int
+	Hogs  Hogs
 }
 
 func (p *Plan) planBudgets() error {
@@ -24,6 +35,9 @@ func (p *Plan) planBudgets() error {
 		g := p.CPUs[name]
 		if g.Cores < 1 {
 			return fmt.Errorf("scenario %s: cpus.%s.cores must be at least 1; null removes a group", p.Name, name)
+		}
+		if h := g.Hogs; h.Count < 0 || h.Count > maxHogs || h.Count > 0 && h.ForS <= 0 {
+			return fmt.Errorf("scenario %s: cpus.%s.hogs needs a count of at most %d, and for_s above 0", p.Name, name, maxHogs)
 		}
 		nodes, err := p.members("cpus."+name, g.On, taken)
 		if err != nil {
@@ -34,7 +48,7 @@ func (p *Plan) planBudgets() error {
 			sharers = len(nodes)
 		}
 		for share := range slices.Chunk(nodes, sharers) {
-			p.Budgets = append(p.Budgets, Budget{Nodes: share, Cores: g.Cores})
+			p.Budgets = append(p.Budgets, Budget{Nodes: share, Cores: g.Cores, Hogs: g.Hogs})
 		}
 	}
 	return nil

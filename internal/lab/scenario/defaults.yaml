@@ -174,6 +174,7 @@ cpus:
     on: []          # As in links.
     cores: 1        # For each node,
     shared: false   # or for all of them together.
+    hogs: {count: 0, at_s: 0, for_s: 0}   # Busy loops on those cores. They are no node's fault, so the audit excuses nothing for them.
 
 # The key is a field of the report, such as wait_ms.p999. The value has min, max or below.
 # With channels (a group), from_s or until_s, it covers only those segments. With field, the key is just a name.

@@ -27,7 +27,7 @@ func TestACutHasTwoSides(t *testing.T) {
 func TestCoresAreForEachNodeOrShared(t *testing.T) {
 	p, err := load("smoke.yaml", "cpus.a={on: [all-gateway], cores: 2}", "cpus.b={on: [ledger-1, all-referee], shared: true}")
 	require.NoError(t, err)
-	require.Equal(t, []Budget{{[]string{"gateway-1"}, 2}, {[]string{"gateway-2"}, 2}, {[]string{"ledger-1", "referee-1"}, 1}}, p.Budgets)
+	require.Equal(t, []Budget{{Nodes: []string{"gateway-1"}, Cores: 2}, {Nodes: []string{"gateway-2"}, Cores: 2}, {Nodes: []string{"ledger-1", "referee-1"}, Cores: 1}}, p.Budgets)
 }
 
 func TestALinkAddsUpFromWorkersLinksAndSites(t *testing.T) {

@@ -92,6 +92,7 @@ func (in *intake) next(pieces []piece) int {
 func (in *intake) isOpen(l lead) bool { return time.Until(in.busyUntil) <= l }
 
 func (in *intake) count(bytes uint64) {
+	evidenceTaken.Add(float64(bytes))
 	if now := time.Now(); in.busyUntil.Before(now) {
 		in.busyUntil = now
 	}
