@@ -37,6 +37,7 @@ type gateway struct {
 	ledger  *client.Client
 	docket  *docket.Docket
 	readers *readers.Queue
+	homes   *playlink.Homes
 	cores   cores.Governor
 	memory  *budget.Budget
 	intake  *ingest.Server
@@ -74,9 +75,18 @@ func open(config Config) (*gateway, error) {
 		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
 		Receiving: g.Link.Receiving,
 	})
+	g.homes = playlink.NewHomes(g.Playlists, g.near)
 	g.Admission = admission.New(g.Store.Keeps())
 	g.docket, err = openDocket(config, network.Key, g.ledger, g.memory)
 	return g, err
+}
+
+// near returns the gateways that may be this one's homes of playlists.
+func (g *gateway) near() (near []playlink.Gateway) {
+	for _, p := range g.Store.Near() {
+		near = append(near, playlink.Gateway{Name: p.Name, Address: p.Address})
+	}
+	return near
 }
 
 // join has the ledger certify this incarnation's key, and waits for the ledger if it is down.

@@ -15,10 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
-	"github.com/tombola-live/tombola/internal/gateway/status"
-
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
@@ -67,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	} {
 		core.Go(func() error { loop(life); return nil })
 	}
-	for _, loop := range []func(context.Context) error{g.Playlists.Run, g.cores.Run, g.Store.Run, g.readers.Run} {
+	for _, loop := range []func(context.Context) error{g.Playlists.Run, g.homes.Run, g.cores.Run, g.Store.Run, g.readers.Run} {
 		core.Go(func() error { return loop(life) })
 	}
 	for number := 0; config.EventWebhook != "" && number < g.Playlists.Groups(); number++ {
@@ -77,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error {
 		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels, g.Awake)
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
-		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol())
+		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -130,7 +129,7 @@ func (g *gateway) routes(uploads http.Handler) http.Handler {
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", httppush.New(g.intake))
 	mux.Handle("/hls/", &hls.Handler{
-		Playlists: g.Playlists, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,
+		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,
 		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	})

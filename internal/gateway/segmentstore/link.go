@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -51,7 +52,7 @@ type link struct {
 	greeting
 	conn   *transport.Conn
 	awake  func() time.Duration
-	seed   uint64
+	node   rendezvous.Node
 	closed atomic.Bool // written under mu
 
 	mu      sync.Mutex

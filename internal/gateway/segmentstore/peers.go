@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/rendezvous"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -123,7 +124,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn, awake: s.cfg.Awake, seed: mix(seed(p.Name)), leastRoundTrip: silenceTimeout}, time.Now()
+	l, start := &link{conn: conn, awake: s.cfg.Awake, node: rendezvous.NodeOf(p.Name), leastRoundTrip: silenceTimeout}, time.Now()
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)

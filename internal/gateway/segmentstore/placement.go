@@ -1,10 +1,10 @@
 package segmentstore
 
 import (
-	"cmp"
-	"hash/fnv"
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/rendezvous"
 )
 
 // A peer is in the same site if its round trip is within sameSite of the nearest one's.
@@ -12,22 +12,19 @@ const sameSite = 20 * time.Millisecond
 
 // ranked returns the links to other gateways in the channel's rendezvous order, on which all gateways agree.
 func (s *Store) ranked(channel string) []*link {
-	links, channelSeed := s.links(), seed(channel)
-	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(mix(a.seed^channelSeed), mix(b.seed^channelSeed)) })
+	links := s.links()
+	rendezvous.Sort(links, channel, func(l *link) rendezvous.Node { return l.node })
 	return links
 }
 
-func seed(name string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return h.Sum64()
-}
-
-// mix is SplitMix64's finaliser. FNV alone ranks similar names alike.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+// Near returns the other gateways of this site to which there is a link.
+func (s *Store) Near() (near []Peer) {
+	for _, p := range s.others() {
+		if l := p.link.Load(); l != nil && !l.closed.Load() && l.distance() <= sameSite {
+			near = append(near, p.Peer)
+		}
+	}
+	return near
 }
 
 // takers returns where a new segment's copy should go, best first. Its listing waits for the copy, so this site comes first.

@@ -195,10 +195,10 @@ func (c *cluster) leader(channel string) (leader *host) {
 	return leader
 }
 
-func (c *cluster) client(lag *atomic.Int64, ledgers ...string) (client *Client, stop func()) {
+func (c *cluster) client(name string, lag *atomic.Int64, ledgers ...string) (client *Client, stop func()) {
 	network := *c.network
 	network.Ledgers = ledgers
-	client = NewClient(&network, identity.Issue(c.signer, proof.RoleGateway, "gateway"))
+	client = NewClient(&network, identity.Issue(c.signer, proof.RoleGateway, name))
 	client.Lag = func(time.Time) time.Duration { return time.Duration(lag.Load()) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

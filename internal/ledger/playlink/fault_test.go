@@ -185,7 +185,7 @@ func TestAGatewayFindsALeaderThatItsFileDoesNotName(t *testing.T) {
 		c, a, _ := twoGateways(t)
 		a.start("c", 1)
 		leader := c.leader("c")
-		partial, _ := c.client(new(atomic.Int64), slices.DeleteFunc(slices.Clone(c.network.Ledgers), func(address string) bool { return address == leader.Address })...)
+		partial, _ := c.client("partial", new(atomic.Int64), slices.DeleteFunc(slices.Clone(c.network.Ledgers), func(address string) bool { return address == leader.Address })...)
 		_, err := partial.Read(a.ctx(), "c", nil)
 		require.NoError(t, err)
 	})

@@ -27,6 +27,9 @@ type gateway struct {
 	frozen  map[*host]*atomic.Bool
 	lag     atomic.Int64
 	mute    atomic.Bool // freezes only what the gateway sends
+	// These are nil for a gateway that always reads from the leader.
+	homes *Homes
+	port  *homePort
 }
 
 func (c *cluster) gateway(name string) *gateway {
@@ -38,7 +41,7 @@ func (c *cluster) gateway(name string) *gateway {
 		addresses = append(addresses, listener.Addr().String())
 		go relay(c.t.Context(), listener, h.Address, g.frozen[h], &g.mute)
 	}
-	g.Client, g.stop = c.client(&g.lag, addresses...)
+	g.Client, g.stop = c.client(name, &g.lag, addresses...)
 	c.until("every node knows the gateway's clock", func() bool {
 		for _, h := range c.hosts {
 			if run := h.run.Load(); run != nil && !run.server.clocks.knows(g.clock) {

@@ -15,7 +15,7 @@ func TestAFollowerOfManyGatewaysBeatsSeldomAndTakesNoneForGoneWhenItLeads(t *tes
 		c := newCluster(t, 3, 1)
 		var clients []*Client
 		for range 100 {
-			client, _ := c.client(new(atomic.Int64), c.network.Ledgers...)
+			client, _ := c.client("gateway", new(atomic.Int64), c.network.Ledgers...)
 			clients = append(clients, client)
 		}
 		old := c.leader("news")

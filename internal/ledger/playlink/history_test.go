@@ -93,14 +93,20 @@ func unexpected(err error) bool {
 
 func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 	for _, extraGateways := range []int64{0, 100} {
-		simnet.Run(t, fmt.Sprint("beside ", extraGateways, " gateways"), func(t *testing.T) { alternate(t, extraGateways) })
+		simnet.Run(t, fmt.Sprint("beside ", extraGateways, " gateways"), func(t *testing.T) {
+			c, a, b := twoGateways(t)
+			c.addLoad(extraGateways)
+			alternate(t, c, []*gateway{a, b, c.gateway("c")})
+		})
 	}
+	simnet.Run(t, "through homes", func(t *testing.T) {
+		c := newCluster(t, 3, 2)
+		alternate(t, c, c.gatewaysWithHomes(homesPerGroup+3))
+	})
 }
 
-func alternate(t *testing.T, extraGateways int64) {
-	c, a, b := twoGateways(t)
-	c.addLoad(extraGateways)
-	gateways := []*gateway{a, b, c.gateway("c")}
+func alternate(t *testing.T, c *cluster, gateways []*gateway) {
+	a, b := gateways[0], gateways[1]
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var load errgroup.Group
@@ -141,6 +147,16 @@ func alternate(t *testing.T, extraGateways int64) {
 			}
 		},
 		func(h *host) { h.stop(); h.start() },
+		func(*host) {
+			// Each home in turn holds its answers up, for less or more than its guests will wait.
+			for i, g := range gateways {
+				if g.port != nil {
+					g.port.frozen.Store(true)
+					time.Sleep(time.Duration(1+i%3) * homePatience / 2)
+					g.port.frozen.Store(false)
+				}
+			}
+		},
 	} {
 		progress()
 		fault(c.leader(records[0].channel))

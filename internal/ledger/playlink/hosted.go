@@ -112,6 +112,7 @@ func (g *hosted) push(channel string) {
 	if change, a.next = g.machine.Since(channel, a.next); change == nil {
 		return
 	}
+	changesPushed.Add(float64(len(a.watchers)))
 	for i := range a.watchers {
 		a.watchers[i].tell(kindChange, change)
 	}
@@ -138,6 +139,7 @@ func (g *hosted) watch(conn *transport.Conn, r *watchRequest) error {
 	a.watchers = append(a.watchers, watcher)
 	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
 		a.next = next
+		changesPushed.Inc()
 		watcher.tell(kindChange, change)
 	}
 	return nil

@@ -10,6 +10,12 @@ var (
 	commandsApplied = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_commands_total", Help: "Playlist commands that this node committed as leader.",
 	})
+	changesPushed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_changes_pushed_total", Help: "Changes of a playlist that this node sent to a gateway.",
+	})
+	readIndexesTaken = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_read_indexes_total", Help: "Read index requests that this node took from gateways.",
+	})
 	opensHeld = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_opens_held_total", Help: "Leases and opens that had to wait, because another gateway was working on the segment.",
 	})
@@ -35,6 +41,12 @@ var (
 	})
 	outages = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_outages_total", Help: "Times that this gateway gave up waiting for a playlist group's leader.",
+	})
+	fetchesSent = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_home_fetches_total", Help: "Requests for a playlist that this gateway sent to another, which is its home.",
+	})
+	homesBypassed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_home_bypasses_total", Help: "Reads that this gateway took to the leader, because no home answered.",
 	})
 	watchedChannels = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_playlist_watched_channels", Help: "Playlists of which this gateway keeps a current copy.",

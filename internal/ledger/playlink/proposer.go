@@ -83,6 +83,7 @@ func (p *proposer) readIndex(c caller) {
 		c.tell(kindRetry)
 		return
 	}
+	readIndexesTaken.Inc()
 	p.readIndexes = append(p.readIndexes, c)
 	p.schedule()
 }

@@ -61,10 +61,30 @@ func (r *reader) content() bool {
 }
 
 func (g *remote) read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
-	r := &reader{done: make(chan error, 1)}
-	if wait != nil {
-		r.next = max(*wait+1, *wait) // The last position must not wrap to the first.
+	return g.readTo(ctx, channel, reachFor(wait))
+}
+
+// reachFor returns the position after the one that a read waits for, or 0.
+func reachFor(wait *proof.Position) proof.Position {
+	if wait == nil {
+		return 0
 	}
+	return max(*wait+1, *wait) // The last position must not wrap to the first.
+}
+
+// readFor is the read that answers a fetch.
+func (c *Client) readFor(ctx context.Context, channel string, reach proof.Position) (*playlist.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
+	defer cancel()
+	return c.group(channel).readTo(ctx, channel, reach)
+}
+
+// readTo waits until the playlist has every position before next.
+func (g *remote) readTo(ctx context.Context, channel string, next proof.Position) (*playlist.View, error) {
+	if len(channel) > playlist.MaxNameBytes {
+		return nil, playlist.ErrUnknownChannel
+	}
+	r := &reader{next: next, done: make(chan error, 1)}
 	if err := g.addReader(channel, r); err != nil {
 		return nil, err
 	}

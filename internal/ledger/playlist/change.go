@@ -46,6 +46,26 @@ func DecodeChange(data []byte) (*Change, error) {
 	return change, nil
 }
 
+// Revision is that of the view which the change describes.
+func (ch *Change) Revision() uint64 { return ch.revision }
+
+// Since encodes the view's Change for a receiver that has every position before next.
+func (v *View) Since(next proof.Position) []byte {
+	b := bounds{viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast}, v.oldest(), min(max(next, v.oldest()), v.Next())}
+	change := b.proto()
+	for i := b.from - b.oldest; i < proof.Position(len(v.kept)); i++ {
+		change.Entries = append(change.Entries, v.kept[i].proto())
+	}
+	return appendMessage(nil, change)
+}
+
+func (b *bounds) proto() *pb.Change {
+	return &pb.Change{
+		Revision: b.revision, First: uint64(b.first), Discontinuities: b.discontinuities, Ladder: LadderProto(b.ladder),
+		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from),
+	}
+}
+
 func (ch *Change) sound() bool {
 	return ch.oldest <= min(ch.from, ch.first) && max(ch.from, ch.first) <= ch.next()
 }

@@ -95,13 +95,10 @@ func (s *window) entry(p proof.Position) *Entry {
 
 // change encodes the Change for a receiver that has every position before next.
 func (s *window) change(next proof.Position) []byte {
-	from := min(max(next, s.oldest()), s.next())
-	entries := s.from(from)
+	b := bounds{s.viewHeader, s.oldest(), min(max(next, s.oldest()), s.next())}
+	entries := s.from(b.from)
 	const headerBytes = 128
-	return append(appendMessage(make([]byte, 0, headerBytes+len(entries)), &pb.Change{
-		Revision: s.revision, First: uint64(s.first), Discontinuities: s.discontinuities, Ladder: LadderProto(s.ladder),
-		Ended: s.ended, Broadcast: s.broadcast, Oldest: uint64(s.oldest()), From: uint64(from),
-	}), entries...)
+	return append(appendMessage(make([]byte, 0, headerBytes+len(entries)), b.proto()), entries...)
 }
 
 // restore fills the window from a Change with every entry, and the sources of those that are listed. It reports whether they fit together.

@@ -1,0 +1,264 @@
+package playlink
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/rendezvous"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A group's leader serves viewers' reads to a few gateways only, which are the group's homes. Every other gateway fetches from
+// one of those. So the leader's work depends neither on the number of gateways, nor on where viewers ask.
+//
+// A fetch is sent after the reads that it answers began, and the home answers it with a read of its own.
+// So no read shows less than an earlier one. See journal/decisions/ledger/playlist-homes.md.
+
+const (
+	homesPerGroup = 4
+	// A read tries maxTries homes, and then the leader.
+	maxTries = 2
+	// chooseEvery is how often the homes are chosen again.
+	chooseEvery = time.Second
+	// fetchLimit ends a fetch that waits for a position. Its readers then make another.
+	fetchLimit = 8 * time.Second
+	// Reads that come while a fetch is out share the next one. It leaves when no other is out, or else after
+	// joinFor, which doubles with each that is. So a crowd makes a few fetches for a segment, however large it is.
+	joinFor, maxDoublings = 50 * time.Millisecond, 5
+	// keepFetched is how long a playlist that nobody reads is kept, so that the next fetch brings only what is new.
+	keepFetched = 20 * time.Second
+)
+
+// A Gateway is one that may be a home.
+type Gateway struct {
+	Name string
+	// Address is that of its link port.
+	Address string
+}
+
+// Homes reads playlists for viewers, and is a home to other gateways. Any goroutine may call it.
+type Homes struct {
+	client *Client
+	near   func() []Gateway
+	// byGroup has each group's homes. It has none for a group of which this gateway is one.
+	byGroup atomic.Pointer[[][]*homeLink]
+	guests  guests
+
+	mu      sync.Mutex
+	fetched map[string]*fetched
+}
+
+// NewHomes returns a reader that asks the leaders until it is run. near returns the other gateways that this one reaches, in its own site.
+func NewHomes(client *Client, near func() []Gateway) *Homes {
+	h := &Homes{client: client, near: near, fetched: map[string]*fetched{}, guests: guests{all: map[*guest]struct{}{}}}
+	h.byGroup.Store(new(make([][]*homeLink, client.Groups())))
+	return h
+}
+
+// Run keeps the links to the homes until ctx ends.
+func (h *Homes) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer crash.OnPanic()
+	links := map[Gateway]*homeLink{}
+	last, chosen := h.client.Awake(), time.Time{}
+	pace.Repeat(ctx, clientTick, func() {
+		now, inTouch := h.client.Awake(), h.client.InTouch()
+		if time.Since(chosen) >= chooseEvery {
+			chosen, links = time.Now(), h.choose(ctx, &running, links)
+			h.sweep()
+		}
+		for _, l := range links {
+			l.tick(now-last, inTouch)
+		}
+		h.guests.tick(inTouch)
+		last = now
+	})
+	return nil
+}
+
+// choose picks each group's homes, and returns the links to them. It ends those to gateways that no longer are one.
+func (h *Homes) choose(ctx context.Context, running *sync.WaitGroup, old map[Gateway]*homeLink) map[Gateway]*homeLink {
+	self := Gateway{Name: h.client.id.Certificate.Name}
+	all, links := append(h.near(), self), map[Gateway]*homeLink{}
+	byGroup := make([][]*homeLink, h.client.Groups())
+	for group := range byGroup {
+		rendezvous.Sort(all, strconv.Itoa(group), func(g Gateway) rendezvous.Node { return rendezvous.NodeOf(g.Name) })
+		homes := all[:min(len(all), homesPerGroup)]
+		if slices.Contains(homes, self) {
+			continue
+		}
+		for _, g := range homes {
+			if old[g] == nil {
+				old[g] = startHomeLink(ctx, running, h.client, g)
+			}
+			links[g], byGroup[group] = old[g], append(byGroup[group], old[g])
+		}
+	}
+	h.byGroup.Store(&byGroup)
+	for g, l := range old {
+		if links[g] == nil {
+			l.stop()
+		}
+	}
+	return links
+}
+
+// homesOf returns the homes that answer, in the channel's order.
+func (h *Homes) homesOf(channel string) []*homeLink {
+	group := h.client.Group(channel)
+	homes := slices.DeleteFunc(slices.Clone((*h.byGroup.Load())[group]), func(l *homeLink) bool { return !l.serves(group) })
+	rendezvous.Sort(homes, channel, func(l *homeLink) rendezvous.Node { return l.node })
+	return homes
+}
+
+// fetched is this gateway's copy of a playlist that it gets from homes. Homes.mu guards it.
+type fetched struct {
+	view *playlist.View
+	used time.Time
+	// queues has one for each position that readers wait to see the playlist reach, or for 0.
+	queues map[proof.Position]*fetchQueue
+}
+
+type fetchQueue struct {
+	out int
+	// next is the fetch that new readers join, or nil.
+	next *fetch
+}
+
+type fetch struct {
+	done chan struct{}
+	view *playlist.View
+	err  error
+}
+
+// Read is Client.Read, by way of a home unless this gateway is one.
+func (h *Homes) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
+	if len((*h.byGroup.Load())[h.client.Group(channel)]) == 0 || len(channel) > playlist.MaxNameBytes || h.client.Down(channel) {
+		return h.client.Read(ctx, channel, wait)
+	}
+	for {
+		f := h.join(channel, reachFor(wait))
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-f.done:
+		}
+		if !errors.Is(f.err, context.DeadlineExceeded) {
+			return f.view, f.err
+		}
+	}
+}
+
+// join returns a fetch that has not been sent yet.
+func (h *Homes) join(channel string, reach proof.Position) *fetch {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c := h.fetched[channel]
+	if c == nil {
+		c = &fetched{queues: map[proof.Position]*fetchQueue{}}
+		h.fetched[channel] = c
+	}
+	c.used = time.Now()
+	q := c.queues[reach]
+	if q == nil {
+		q = new(fetchQueue)
+		c.queues[reach] = q
+	}
+	if q.next != nil {
+		return q.next
+	}
+	f := &fetch{done: make(chan struct{})}
+	if q.next = f; q.out == 0 {
+		h.sendNext(channel, c, reach)
+		return f
+	}
+	time.AfterFunc(joinFor<<min(q.out, maxDoublings), func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if q.next == f {
+			h.sendNext(channel, c, reach)
+		}
+	})
+	return f
+}
+
+// sendNext needs h.mu.
+func (h *Homes) sendNext(channel string, c *fetched, reach proof.Position) {
+	q := c.queues[reach]
+	f, have := q.next, c.view
+	q.next, q.out = nil, q.out+1
+	go func() {
+		f.view, f.err = h.fetch(channel, c, have, reach)
+		close(f.done)
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		switch q.out--; {
+		case q.out > 0:
+		case q.next != nil:
+			h.sendNext(channel, c, reach)
+		default:
+			delete(c.queues, reach)
+		}
+	}()
+}
+
+// fetch returns a current view that reaches a position. have is the copy as it was before the fetch began.
+func (h *Homes) fetch(channel string, c *fetched, have *playlist.View, reach proof.Position) (*playlist.View, error) {
+	homes := h.homesOf(channel)
+	for _, home := range homes[:min(len(homes), maxTries)] {
+		change, err := home.fetch(h.client.Group(channel), fetchRequest{Channel: channel, Next: nextOf(have), Reach: reach})
+		if errors.Is(err, ErrUnavailable) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if view := h.merge(c, have, change); view != nil {
+			return view, nil
+		}
+		have = nil
+	}
+	homesBypassed.Inc()
+	return h.client.readFor(context.Background(), channel, reach)
+}
+
+// merge returns the copy with a change. If that does not follow on from it, as after a restore, it drops the copy and returns nil.
+func (h *Homes) merge(c *fetched, have *playlist.View, change *playlist.Change) *playlist.View {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if c.view, _ = change.Merge(c.view); have != nil && change.Revision() < have.Revision {
+		c.view = nil
+	}
+	return c.view
+}
+
+func nextOf(view *playlist.View) proof.Position {
+	if view == nil {
+		return 0
+	}
+	return view.Next()
+}
+
+// sweep drops the copies that nobody reads, and those of groups that are down, which may come back from a backup.
+func (h *Homes) sweep() {
+	down := make([]bool, h.client.Groups())
+	for i, g := range h.client.groups {
+		down[i] = !g.ready.Load()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now, anyDown := time.Now(), slices.Contains(down, true)
+	for channel, c := range h.fetched {
+		if now.Sub(c.used) > keepFetched || anyDown && down[h.client.Group(channel)] {
+			delete(h.fetched, channel)
+		}
+	}
+}
