@@ -22,7 +22,13 @@ ledger:
   network_key: network.key
   # This node's disk. On an empty folder, the node copies everything from the others.
   dir: ledger-data
-  # The file of changes to redo after a restore. Put it on another disk. Empty means changes.jsonl in dir.
+  # The folder from which a lost ledger is restored. Put it on another disk. Empty means "archive" in dir.
+  archive: ""
+  # How many hourly backups it keeps, with the log after them.
+  archive_backups: 24
+  # Set this for a trial, or if a tool copies the archive away. It ends the alert for an archive on the disk of dir.
+  archive_may_share_disk: false
+  # Where an earlier release kept its change log. If archive is empty, the archive is beside that file.
   change_log: ""
   # The one port for the API, for gateways and for the other ledger nodes.
   listen: 127.0.0.1:7400

@@ -78,7 +78,7 @@ func TestEventsGetNewIDsAfterARestore(t *testing.T) {
 	s := n.status()
 	require.Contains(t, fmt.Sprint(s.Alerts), "Withdrawals are held")
 	require.NotZero(t, s.Ledgers[0].DiskFreeBytes)
-	n.tombola("ledger", "release", "--skip-redo").ok()
+	n.tombola("ledger", "release").ok()
 	require.Equal(t, http.StatusOK, n.pushClip(key))
 	// A publisher may still hold the first number.
 	var c struct{ Broadcast uint64 }

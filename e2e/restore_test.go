@@ -16,10 +16,10 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 )
 
-// restoreAlone puts a backup on a network's one ledger node, redoes nothing, and leaves all other nodes running.
+// restoreAlone puts a backup on a network's one ledger node, and leaves all other nodes running.
 func (n *network) restoreAlone(backup string) {
 	n.restorePaused(backup)
-	n.tombola("ledger", "release", "--skip-redo").ok()
+	n.tombola("ledger", "release").ok()
 }
 
 func (n *network) restorePaused(backup string) {
@@ -28,6 +28,13 @@ func (n *network) restorePaused(backup string) {
 	require.NoError(n.t, os.RemoveAll(node.DataDir()))
 	tombola(n.t, "ledger", "create", "--from-backup", backup, "--member", node.Name+"="+node.Link(), "--config", node.ConfigFile()).ok()
 	require.NoError(n.t, cluster.Start(bounded(n.t), node))
+}
+
+// replayed returns the backup that `ledger restore` makes from the archive of a network's one ledger node, as it is now.
+func (n *network) replayed() string {
+	backup := filepath.Join(n.t.TempDir(), "restored.backup")
+	n.tombola("ledger", "restore", n.Ledgers[0].DataDir(), "--out", backup).ok()
+	return backup
 }
 
 func (n *network) jobsDone() (jobs int) {
@@ -112,6 +119,6 @@ func TestNoBroadcastBeginsBetweenARestoreAndItsRelease(t *testing.T) {
 		require.NotContains(t, n.Gateways[0].LogTail(10_000), "broadcast admitted")
 		return strings.Contains(n.Gateways[0].LogTail(10_000), "tombola ledger release")
 	})
-	n.tombola("ledger", "release", "--skip-redo").ok()
+	n.tombola("ledger", "release").ok()
 	eventually(t, "a listing", func() bool { return n.pushClip(news.StreamKey) == http.StatusOK })
 }

@@ -18,7 +18,6 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // Each sync of the leader takes 1.5 s, which is under the limit for a single write.
@@ -40,10 +39,12 @@ func TestALeaderWithASlowDiskDoesNotSlowTheNetwork(t *testing.T) {
 	require.NotEqual(t, "ledger-1", n.moneyLeader())
 }
 
-// hangChangeLog returns once the node has a line that its disk never syncs.
-func (n *network) hangChangeLog(node *cluster.Node) {
+// hangArchive returns once the node has an entry that its disk never syncs.
+func (n *network) hangArchive(node *cluster.Node) {
 	t := n.t
-	background(t, exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-P", filepath.Join(node.DataDir(), "changes.jsonl"),
+	files, _ := filepath.Glob(filepath.Join(node.DataDir(), "archive", "*.entries"))
+	require.Len(t, files, 1)
+	background(t, exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-P", files[0],
 		"-e", "trace=fsync", "-e", "inject=fsync:delay_enter=600000000", "-p", strconv.Itoa(node.Process().PID())))
 	eventually(t, "strace to have every thread", func() bool {
 		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.Process().PID()))
@@ -58,16 +59,16 @@ func (n *network) hangChangeLog(node *cluster.Node) {
 	})
 }
 
-func TestANodeThatStopsWithAHungChangeLogSaysSo(t *testing.T) {
+func TestANodeThatStopsWithAHungArchiveSaysSo(t *testing.T) {
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("attaching strace to a node needs root")
 	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
 	node := n.Ledgers[0]
-	n.hangChangeLog(node)
+	n.hangArchive(node)
 	require.NoError(t, syscall.Kill(node.Process().PID(), syscall.SIGTERM))
-	awaitLog(t, node, 1, "could not write the change log")
+	awaitLog(t, node, 1, "could not write the archive")
 }
 
 // Without a snapshot its log grows, and after 256 MiB the node takes no more of it.
@@ -77,22 +78,19 @@ func TestTheMoneyGroupSavesASnapshotThoughTheChangeLogsDiskHasHung(t *testing.T)
 		t.Skip("attaching strace to a node needs root")
 	}
 	const symptom = "no snapshot was saved"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1})
 	node := n.Ledgers[0]
-	n.hangChangeLog(node)
+	n.hangArchive(node)
 	size := func() string {
 		_, metrics := httpGet(t, node.OpsURL()+"/metrics")
 		return string(regexp.MustCompile(`\ntombola_replica_snapshot_bytes\{group="0"\} \S+`).Find(metrics))
 	}
 	before := size()
-	// The ledger logs a redo before it refuses it.
-	ballast := &v1.RedoRequest{Changes: []*v1.Change{{Time: strings.Repeat("x", 512<<10)}}}
+	// The ledger logs an engine's description before it refuses it.
+	ballast := &v1.ApproveEngineRequest{Id: "ballast", Description: strings.Repeat("x", 512<<10)}
 	for range 24 {
-		_, err := n.Admin.Redo(bounded(t), ballast)
-		require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err), err)
+		_, err := n.Admin.ApproveEngine(bounded(t), ballast)
+		require.Equal(t, connect.CodeInvalidArgument, connect.CodeOf(err), err)
 	}
 	for began := time.Now(); size() == before; time.Sleep(100 * time.Millisecond) {
 		require.Less(t, time.Since(began), 10*time.Second, symptom)

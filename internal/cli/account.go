@@ -32,7 +32,7 @@ type accountResult struct {
 func (r accountResult) Print(w io.Writer) {
 	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap, "New channels", describeLimits(r.Limits),
 		"Deposit", r.Deposit, "Reserve", r.Reserve, "In escrow", r.Escrow, "Unlocking", r.Unlocking,
-		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt))
+		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
 }
 
 func describeLimits(l manage.AccountLimits) string {

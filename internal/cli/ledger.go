@@ -27,8 +27,8 @@ type ledgerCommands struct {
 	Add     ledgerAdd     `cmd:"" help:"Add a ledger node, which runs on an empty folder."`
 	Remove  ledgerRemove  `cmd:"" help:"Remove a ledger node."`
 	Backup  ledgerBackup  `cmd:"" help:"Save the whole ledger to a file."`
-	Redo    ledgerRedo    `cmd:"" help:"After a restore, make again the changes that came after the backup."`
-	Release ledgerRelease `cmd:"" help:"After a restore, let broadcasts, prizes and withdrawals go on."`
+	Restore ledgerRestore `cmd:"" help:"Rebuild a lost ledger from its nodes' archives, as a backup. It needs no running node."`
+	Release ledgerRelease `cmd:"" help:"After a restore, let withdrawals go on, and broadcasts if they were paused."`
 }
 
 type ledgerCreate struct {
@@ -127,8 +127,8 @@ type backupResult struct {
 func (r backupResult) Print(w io.Writer) { fmt.Fprintf(w, "Wrote %d bytes to %s\n", r.Bytes, r.File) }
 
 func (c ledgerBackup) Run(ctx context.Context, w io.Writer) error {
-	if _, err := os.Lstat(c.File); err == nil {
-		return fmt.Errorf("%s exists, and is never overwritten; name another file", c.File)
+	if err := checkNewFile(c.File); err != nil {
+		return err
 	}
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
 		saved, err := ledger.Backup(ctx, &tombolav1.BackupRequest{})

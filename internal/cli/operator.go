@@ -27,11 +27,12 @@ type operatorResult struct {
 	Unlocking uint64         `json:"unlocking"`
 	Withdrawn uint64         `json:"withdrawn"`
 	Debt      uint64         `json:"debt,omitempty"`
+	Frozen    uint64         `json:"frozen,omitempty"`
 	Workers   []workerResult `json:"workers,omitempty"`
 }
 
 func (r operatorResult) Print(w io.Writer) {
-	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt))
+	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
 	if len(r.Workers) > 0 {
 		fmt.Fprintln(w, "\nWORKER\tSTANDING\tRATE\tBOND\tPROBATION\tWON")
 	}
@@ -44,7 +45,7 @@ func (r operatorResult) Print(w io.Writer) {
 }
 
 func describeOperator(o *tombolav1.Operator) operatorResult {
-	return operatorResult{Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt}
+	return operatorResult{Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen}
 }
 
 func (o Output) printOperator(w io.Writer, operator *tombolav1.Operator, err error) error {

@@ -36,7 +36,7 @@ type statementResult manage.Statement
 
 func (r statementResult) Print(w io.Writer) {
 	lines(w, "Operator", r.Operator, "As of", date(r.Time), "Funded", r.Funded, "Won", r.Won,
-		"Balance", r.Balance, "Bonded", r.Bonded, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Forfeited", r.Forfeited, "Debt", debt(r.Debt))
+		"Balance", r.Balance, "Bonded", r.Bonded, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Forfeited", r.Forfeited, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
 	fmt.Fprintln(w, "\nWORKER\tRATE\tBOND\tWON\tHELD WINS\tHELD UNTIL")
 	for _, k := range r.Workers {
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%s\n", k.Key, k.Rate, k.Bond, k.Won, k.HeldWins, cmp.Or(date(k.HeldUntil), "-"))

@@ -16,6 +16,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round, DiskHung: s.node.Status(moneyGroup).Stalled}
+	reply.Archive = s.describeArchive()
 	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
@@ -64,8 +65,8 @@ func (s *service) Backup(ctx context.Context, r *pb.BackupRequest) (*pb.BackupRe
 	return &pb.BackupResponse{Backup: backup}, err
 }
 
-func (s *service) Redo(ctx context.Context, r *pb.RedoRequest) (*pb.RedoResponse, error) {
-	return change[*pb.RedoResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Redo{Redo: r}})
+func (s *service) Redo(context.Context, *pb.RedoRequest) (*pb.RedoResponse, error) {
+	return nil, money.Refuse(money.Unmet, "nothing is redone any more; run `tombola ledger restore`")
 }
 
 func (s *service) ReleaseWithdrawals(ctx context.Context, r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {

@@ -27,7 +27,13 @@ type Config struct {
 	NetworkKey string `yaml:"network_key"`
 	// Dir is the folder of this node's data. With an empty one, the node copies all from the others.
 	Dir string `yaml:"dir"`
-	// ChangeLog is the path of the file of changes to redo after a restore. Empty means changes.jsonl in Dir.
+	// Archive is the folder from which a lost ledger is restored. Empty means "archive" in Dir.
+	Archive string `yaml:"archive"`
+	// ArchiveBackups is how many hourly backups the archive keeps, with the entries after them.
+	ArchiveBackups int `yaml:"archive_backups"`
+	// ArchiveMayShareDisk ends the alert for an archive on the disk of Dir. It is for a trial, or an archive that is copied away.
+	ArchiveMayShareDisk bool `yaml:"archive_may_share_disk"`
+	// ChangeLog is where an earlier release kept its change log. Without Archive, the archive is beside that.
 	ChangeLog string `yaml:"change_log"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
@@ -42,7 +48,10 @@ type Config struct {
 	Wall func() time.Time `yaml:"-"`
 }
 
-const automatic = -1
+const (
+	automatic             = -1
+	defaultArchiveBackups = 24
+)
 
 func (c Config) spreadRate() *int {
 	if c.SpreadKBS == automatic {
@@ -55,7 +64,7 @@ func (c Config) spreadRate() *int {
 func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "ledger.key", NetworkKey: "network.key", Dir: "ledger-data", Listen: "127.0.0.1:7400",
-		SpreadKBS: automatic,
+		SpreadKBS: automatic, ArchiveBackups: defaultArchiveBackups,
 	}
 }
 
@@ -66,6 +75,9 @@ func (c Config) check() error {
 		if setting[1] == "" {
 			return fmt.Errorf("ledger.%s is not set", setting[0])
 		}
+	}
+	if c.ArchiveBackups < 1 {
+		return fmt.Errorf("ledger.archive_backups is %d; it must be at least 1", c.ArchiveBackups)
 	}
 	if c.SpreadKBS < automatic || c.SpreadKBS > math.MaxInt32 {
 		return fmt.Errorf("ledger.spread_kb_s is %d; give -1, or a rate from 0 to %d", c.SpreadKBS, math.MaxInt32)
@@ -99,12 +111,12 @@ func Create(dir, self string, members []raft.Member, network *identity.Network, 
 	return durable.WriteFile(rulesFile(dir), text, 0o600)
 }
 
-// Restore is like Create, but the network carries on from what the Backup call returned, with withdrawals held.
+// Restore is like Create, but the network carries on from a backup, with withdrawals held.
 func Restore(dir, self string, members []raft.Member, backup []byte) error {
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	return raft.Restore(logDir(dir), self, members, backup, money.RestoreCommand())
+	return raft.Restore(logDir(dir), self, members, backup, money.RestoreCommand(backup))
 }
 
 func foundingRules(dir string) (*pb.Rules, error) {

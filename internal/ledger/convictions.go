@@ -34,7 +34,7 @@ func (s *service) awaitChangeLog(ctx context.Context) error {
 	if peerOf(ctx).Role == proof.RoleGateway {
 		return nil
 	}
-	return s.changes.Await(ctx)
+	return s.archive.Await(ctx)
 }
 
 func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// twoDisks has a folder's, and a change log's that never answers.
+// twoDisks has a folder's, and an archive's that never answers.
 type twoDisks struct {
 	vfs.FS
 	ctx  context.Context
@@ -19,16 +19,16 @@ type twoDisks struct {
 }
 
 func (d *twoDisks) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	if dir == "change log" {
+	if dir == "archive" {
 		<-d.ctx.Done()
 	}
 	return vfs.DiskUsage{AvailBytes: d.free.Load(), TotalBytes: 1 << 40}, nil
 }
 
-func TestAFolderThatFillsIsSeenThoughTheChangeLogsDiskHasHung(t *testing.T) {
+func TestAFolderThatFillsIsSeenThoughTheArchivesDiskHasHung(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, disks := new(service), &twoDisks{ctx: t.Context()}
-		go s.watchDisks(t.Context(), disks, "folder", "change log")
+		go s.watchDisks(t.Context(), disks, "folder", "archive")
 		for _, free := range []uint64{1 << 39, 1 << 20} {
 			disks.free.Store(free)
 			time.Sleep(2 * diskInterval)

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
-// Each change of a setting is a line in every node's change log, for good, and costs its caller nothing.
+// Each change of a setting is an entry in every node's archive, and costs its caller nothing.
 // So an account or an operator has a burst of them, which grows with what it owns, and then editsPerSecond.
 const (
 	editsPerSecond, leastEditBurst, editBurstPerRecord = 2, 1000, 2

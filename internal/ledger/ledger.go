@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -52,7 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 	return run(ctx, cfg)
 }
 
-func run(ctx context.Context, cfg Config) (err error) {
+func run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
@@ -69,42 +68,39 @@ func run(ctx context.Context, cfg Config) (err error) {
 	if err := errors.Join(os.MkdirAll(logDir(cfg.Dir), 0o700), os.MkdirAll(evidenceDir, 0o700)); err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
-	changeLog := cmp.Or(cfg.ChangeLog, filepath.Join(cfg.Dir, "changes.jsonl"))
-	changes, err := changelog.Open(changeLog, network.Key)
-	if err != nil {
-		return fmt.Errorf("ledger.change_log: %w", err)
-	}
-	defer func() { err = cmp.Or(err, changes.Close()) }()
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
-	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add, Ending: bars.ending})
-	playlists.Told, playlists.Paused = changes.AppendTold, func() bool { return machine.Stats().Paused }
+	s := &service{name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, bars: bars, leadershipBase: rand.Uint64()}
+	if err := s.openArchive(cfg); err != nil {
+		return fmt.Errorf("ledger.archive: %w", err)
+	}
+	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending})
+	playlists.Told = s.archiveDelivered
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}
-	var s *service
-	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
+	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, s.spares)
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	node, err := raft.Open(raft.Config{
-		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(), OtherWrite: changes.Waited,
-		Machines: append([]raft.Machine{logged{machine, changes}}, playlists.Machines()...),
+		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
+		OtherWrite: func() time.Duration { return s.archive.Status().Waited },
+		Machines:   append([]raft.Machine{machine}, playlists.Machines()...),
 	})
 	if err != nil {
 		return err
 	}
 	playlists.Attach(node)
-	s = &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
-	s.evidence.dir, s.docket = evidenceDir, disputes
-	s.changes, s.edits.paidUntil = changes, map[string]time.Time{}
+	s.node, s.evidence.dir, s.docket = node, evidenceDir, disputes
+	s.edits.paidUntil = map[string]time.Time{}
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
 	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	// The port stays open until the node has handed its groups on.
+	// The port and the archive stay open until the node has handed its groups on.
 	port, closePort := context.WithCancel(context.WithoutCancel(ctx))
 	tasks.Go(func() error {
 		defer closePort()
@@ -115,8 +111,9 @@ func run(ctx context.Context, cfg Config) (err error) {
 		bars.run(ctx)
 		return nil
 	})
-	tasks.Go(func() error { return changes.Run(ctx) })
-	go s.watchDisk(ctx, cfg.Dir, filepath.Dir(changeLog))
+	tasks.Go(func() error { return s.archive.Run(port) })
+	go s.watchDisk(ctx, cfg.Dir, cfg.archiveDir())
+	go pace.Repeat(ctx, diskInterval, func() { backupAgeGauge.Set(s.archive.Status().BackupAge.Seconds()) })
 	go s.watchEvidence(ctx)
 	go s.forgetChannels(ctx)
 	peers := client.New(network, id)
@@ -147,22 +144,6 @@ func run(ctx context.Context, cfg Config) (err error) {
 	return tasks.Wait()
 }
 
-// logged is the money machine with its change log. Until a snapshot, a crash only makes the node write a change again.
-type logged struct {
-	*money.Machine
-	changes *changelog.Log
-}
-
-func (m logged) Freeze() func(io.Writer) error {
-	write := m.Machine.Freeze()
-	return func(w io.Writer) error {
-		if err := m.changes.Sync(); err != nil {
-			return err
-		}
-		return write(w)
-	}
-}
-
 func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer, error) {
 	network, err := identity.LoadNetwork(cfg.Network)
 	if err != nil {
@@ -187,7 +168,7 @@ func (s *service) serving() error {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		switch status := s.node.Status(g); {
 		case status.Stalled:
-			return errors.New("the disk of this node's folder, or of its change log, has hung")
+			return errors.New("the disk of this node's folder, or of its archive, has hung")
 		case !status.Serving:
 			return cmp.Or(s.node.Strangers(), fmt.Errorf("group %d is recovering or has no leader", g))
 		}

@@ -18,6 +18,12 @@ var (
 	diskTotalGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_ledger_disk_total_bytes", Help: "The size of that file system.",
 	})
+	archiveSharesDiskGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_archive_shares_disk", Help: "1 if the archive is on the disk of the node's folder, and the settings do not allow that.",
+	})
+	backupAgeGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_backup_age_seconds", Help: "The age of the newest backup in the node's archive, or of the node if it has made none.",
+	})
 	callsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tombola_ledger_calls_total", Help: "API calls that this node answered.",
 	}, []string{"method", "code"})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -51,9 +50,6 @@ func (n *network) confirmed() string {
 // restoreWithout starts one node on the folder that it had, and empties that once the node has said what is wrong.
 func (n *network) restoreWithout(missed int, backup []byte, suffix string) {
 	var ready []<-chan struct{}
-	for _, m := range n.members {
-		n.stops[m.Name]()
-	}
 	n.health.Clear()
 	for i, m := range n.members {
 		if i != missed {
@@ -88,15 +84,11 @@ func TestRestoresThatANodeMissesLoseNothing(t *testing.T) {
 			n.start(n.members...)
 			n.populate()
 			must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
-			var backups [][]byte
 			for restores := range 3 {
-				backups = append(backups, must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup)
 				n.work(dice)
 				want := n.confirmed()
-				n.restoreWithout(dice.IntN(len(n.members)), backups[dice.IntN(len(backups))], fmt.Sprint(".lost-", restores))
-				logs := must(filepath.Glob(n.path("*.lost-*/changes.jsonl")))
-				n.run(0, "redo", "--skip-missing", logs[dice.IntN(len(logs))])
-				require.Contains(t, n.run(0, append([]string{"redo"}, logs...)...), "Problems: 0.")
+				n.stopAll()
+				n.restoreWithout(dice.IntN(len(n.members)), n.replay("ledger-*/archive"), fmt.Sprint(".lost-", restores))
 				n.run(0, "release")
 				for _, m := range n.members[:2] { // The first that is up leads, so two nodes answer.
 					n.stops[m.Name]()

@@ -118,7 +118,7 @@ func (n *network) newMember(name string) raft.Member {
 func (n *network) config(m raft.Member) ledger.Config {
 	return ledger.Config{
 		Network: n.path("network.json"), NetworkKey: n.path("network.key"),
-		Key: n.path(m.Name + ".key"), Dir: n.path(m.Name), Listen: m.Address,
+		Key: n.path(m.Name + ".key"), Dir: n.path(m.Name), Listen: m.Address, ArchiveBackups: 2,
 	}
 }
 

@@ -15,24 +15,37 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/cli"
-	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // restore moves the nodes' folders to their names with a suffix, and starts them from a backup.
 func (n *network) restore(backup []byte, suffix string) {
-	for _, m := range n.members {
-		n.stops[m.Name]()
-	}
+	n.stopAll()
 	for _, m := range n.members {
 		require.NoError(n, os.Rename(n.path(m.Name), n.path(m.Name+suffix)))
 		require.NoError(n, ledger.Restore(n.path(m.Name), m.Name, n.members, backup))
 	}
 	n.start(n.members...)
+}
+
+// replay runs `tombola ledger restore` on the folders that match a pattern, and returns its backup.
+func (n *network) replay(pattern string, flags ...string) []byte {
+	out := filepath.Join(n.TempDir(), "restored.backup")
+	status, said := n.offline(slices.Concat(must(filepath.Glob(n.path(pattern))), []string{"--out", out}, flags)...)
+	require.Zero(n, status, said)
+	return must(os.ReadFile(out))
+}
+
+func (n *network) offline(args ...string) (status int, said string) {
+	var out bytes.Buffer
+	return cli.Main(n.ctx, "", slices.Concat([]string{"ledger", "restore", "--dir", n.dir}, args), &out, &out), out.String()
+}
+
+func (n *network) stopAll() {
+	for _, m := range n.members {
+		n.stops[m.Name]()
+	}
 }
 
 // run runs a command of `tombola ledger` as the admin.
@@ -67,7 +80,6 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 	}
 	must(n.owner.CreateChannel(ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
 	must(withdraw("before", 1000))
-	backup := must(n.admin.Backup(ctx, &pb.BackupRequest{})).Backup
 
 	must(withdraw("after", 999_000))
 	must(n.operator.WithdrawEarnings(ctx, &pb.WithdrawEarningsRequest{Operator: "op", Amount: 500}))
@@ -79,9 +91,11 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 	n.until(func() bool { return inspect().Operators[0].Withdrawn == 500 })
 	want := books()
 	// A node that starts applies its log again.
-	for _, m := range n.members {
-		n.stops[m.Name]()
-	}
+	n.stopAll()
+	n.start(n.members...)
+	must(withdraw("after", 999_000))
+	n.stopAll()
+	backup := n.replay("ledger-?")
 	n.start(n.members...)
 
 	lives := map[int64]bool{inspect().RestoredUnixMs: true}
@@ -94,18 +108,7 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 		require.Equal(t, restored.RestoredUnixMs, must(n.gateway.Sync(ctx, &pb.SyncRequest{})).RestoredUnixMs)
 		require.Equal(t, connect.CodeFailedPrecondition, code(withdraw("again", 999_000)))
 		n.until(func() bool { return n.round() > restored.Round+10 })
-		require.Equal(t, restored.Accounts[0].Unlocking, n.account().Unlocking, "what was waiting does not unlock")
-
-		log := must(os.ReadFile(n.path("ledger-0.lost/changes.jsonl")))
-		lines := bytes.SplitAfter(log, []byte("\n"))
-		require.Len(t, lines, 18, "each change once: %s", log)
-		require.NoError(t, os.WriteFile(n.path("torn"), append(lines[15][:20:20], append([]byte("\n"), lines[16]...)...), 0o600))
-		require.Contains(t, n.run(1, "redo", n.path("torn")), "the files lack changes")
-		require.Contains(t, n.run(0, "redo", n.path("torn"), "--skip-missing"), "Problems: 1.", "the gap")
-		for range 2 {
-			require.Contains(t, n.run(0, "redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl")), "Problems: 0.")
-			require.Equal(t, want, books())
-		}
+		require.Equal(t, want, books())
 		n.run(0, "release")
 		require.ErrorContains(t, second(withdraw("again", 999_000)), "has a deposit of 0")
 		must(n.operator.WithdrawEarnings(ctx, &pb.WithdrawEarningsRequest{Operator: "op", Amount: 1}))
@@ -113,110 +116,46 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 	}
 }
 
-// The guide's two commands may be run in a row, and nothing can be redone after the second.
-func TestAReleaseWaitsForARedoThatHasRunToItsEnd(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t)
-	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
-	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
-	refused := func(when string) {
-		require.Contains(t, n.run(1, "release"), "--skip-redo", when)
-		require.True(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld, when)
-	}
-	redo := []string{"redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl"), n.path("ledger-2.lost/changes.jsonl")}
-	n.restore(backup, ".lost")
-	refused("before any redo")
-	n.run(0, redo...)
-	n.run(1, "redo", n.path("no-such-file"))
-	refused("after one that failed")
-	n.run(0, redo...)
-
-	n.restore(must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup, ".lost-again")
-	refused("after one that came before the backup")
-	n.run(0, redo...)
-	n.run(0, "release")
-	n.run(0, "release")
-	require.EqualValues(t, 1_000_001, n.account().Deposit)
-
-	n.restore(backup, ".lost-with-its-logs")
-	n.run(0, "release", "--skip-redo")
-	require.False(t, must(n.admin.Inspect(n.ctx, &pb.InspectRequest{})).WithdrawalsHeld)
-}
-
-func TestStaffCanGoBackOnAReleaseThatCameTooSoon(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t)
-	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
-	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
-	n.restore(backup, ".lost-0")
-	n.run(0, "release", "--skip-redo")
-	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 10}))
-	redo := func(flags ...string) string {
-		return n.run(0, slices.Concat([]string{"redo"}, flags, must(filepath.Glob(n.path("*.lost-*/changes.jsonl"))))...)
-	}
-	n.restore(backup, ".lost-1")
-	require.Contains(t, redo(), "--reopen")
-	require.EqualValues(t, 1_000_010, n.account().Deposit)
-	require.Contains(t, redo("--reopen"), "Changes redone: 1. Problems: 0.")
-	n.run(0, "release")
-
-	n.restore(backup, ".lost-2")
-	require.NotContains(t, redo(), "--reopen")
-	require.EqualValues(t, 1_000_011, n.account().Deposit, "the newest release counts")
-}
-
 func second[T any](_ T, err error) error { return err }
 
-func TestARedoThatRevokesItsOwnKeyIsFinishedWithAnother(t *testing.T) {
+// No change is confirmed that the leader's archive lacks. A node whose archive fails hands on the lead, and later mends its archive.
+func TestANodeWhoseArchiveFailsGoesOnAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
-	id := identity.Issue(n.secret.Signer, proof.RoleAdmin, "second")
-	successor := party{id, client.New(n.public, id)}
-	defer successor.Close()
-	must(successor.Revoke(n.ctx, &pb.Holder{Role: "admin", Name: "admin"}))
-	for range money.MaxRedone {
-		must(successor.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
+	first := n.members[0]
+	describe := func() *pb.GetNodeResponse {
+		return must(n.admin.Node(first.Address).GetNode(n.ctx, &pb.GetNodeRequest{}))
 	}
-	n.restore(backup, ".lost")
-	redo := []string{"redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl"), n.path("ledger-2.lost/changes.jsonl")}
-	require.Contains(t, n.run(1, redo...), "is revoked; issue a key under a new name")
-	n.admin = successor
-	n.run(1, "release")
-	require.Contains(t, n.run(0, redo...), "Problems: 0.")
-	require.EqualValues(t, 1_000_000+money.MaxRedone, n.account().Deposit)
-}
-
-func TestANodeWhoseChangeLogIsFullStopsAndLosesNoLine(t *testing.T) {
-	t.Parallel()
-	if _, err := os.Stat("/dev/full"); err != nil {
-		t.Skip(err)
-	}
-	n := newNetwork(t)
-	n.stops[n.members[0].Name]()
+	require.True(t, describe().Archive.SharesDisk)
+	n.stopAll()
+	n.health.Clear()
+	folder := n.path(first.Name + "/archive")
+	n.launch(first)
+	n.until(func() bool {
+		_, started := n.health.Load(first.Name)
+		return started
+	})
+	require.NoError(t, os.Rename(folder, folder+".unplugged"))
+	n.start(n.members[1:]...)
+	n.until(func() bool { return describe().Archive.Failure != "" })
 	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
-	full := n.config(n.members[0])
-	full.ChangeLog = "/dev/full"
-	require.ErrorContains(t, ledger.Run(n.ctx, full), "could not write the change log")
+	require.NotEqual(t, first, n.leader())
 
-	n.start(n.members[0])
-	lines := func(m raft.Member) int {
-		return bytes.Count(must(os.ReadFile(n.path(m.Name+"/changes.jsonl"))), []byte("\n"))
-	}
-	n.until(func() bool { return lines(n.members[0]) == 6 && lines(n.members[1]) == 6 })
+	require.NoError(t, os.Rename(folder+".unplugged", folder))
+	n.until(func() bool { return describe().Archive.Failure == "" && !describe().DiskHung && n.leader() == first })
+	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 10}))
+	n.stopAll()
+	n.restore(n.replay(first.Name), ".lost")
+	require.EqualValues(t, 1_000_011, n.account().Deposit)
 }
 
-func TestAnOwnerCannotFillTheChangeLog(t *testing.T) {
+func TestAnOwnerCannotFillTheArchive(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
 	set := func(by party, kbps uint32) error {
 		return second(by.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", Settings: &pb.ChannelSettings{MaxKbps: &kbps}}))
 	}
-	log := func() []byte { return must(os.ReadFile(n.path(n.leader().Name + "/changes.jsonl"))) }
-	require.NoError(t, set(n.owner, 1))
-	require.NoError(t, set(n.owner, 1))
-	require.Equal(t, 1, bytes.Count(log(), []byte("settings.max_kbps")), "a request that changes nothing has no line")
 
 	// One caller alone may be too slow to use up the burst, on a busy machine.
 	var callers errgroup.Group

@@ -65,7 +65,8 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 	known := s.hasDisputes()
 	accused := s.docket.Accused()
 	draw.Accused = s.machine.Retiring(func(worker proof.Key) bool { return !known || accused[worker] })
-	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Draw{Draw: draw}}); err != nil {
+	cmd := &moneyv1.Command{UnarchivedFrom: s.archive.Status().Saved + 1, Change: &moneyv1.Command_Draw{Draw: draw}}
+	if _, err := s.propose(ctx, cmd); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)
 	}
 }

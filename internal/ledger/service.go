@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,7 +10,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/changelog"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -29,13 +30,16 @@ type service struct {
 	playlists *playlink.Server
 	evidence  evidenceFolder
 	docket    *docket.Store
-	changes   *changelog.Log
+	archive   *archive.Writer
 	bars      *bars
 	port      *transport.Server
 	voids     voidWait
 	edits     editPace
 	// disk is the folder's.
-	disk, changeLogDisk atomic.Pointer[vfs.DiskUsage]
+	disk, archiveDisk atomic.Pointer[vfs.DiskUsage]
+	archiveSharesDisk bool
+	// leadershipBase is random, so that with a term it names one leadership of one process.
+	leadershipBase uint64
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {
@@ -66,7 +70,7 @@ func (s *service) readIndex(ctx context.Context) error {
 }
 
 func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Message, error) {
-	cmd.UnixMs = s.playlists.Date()
+	cmd.UnixMs, cmd.Leadership = s.playlists.Date(), s.leadershipBase+s.node.Status(moneyGroup).Term
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
 		if err != nil {
@@ -77,6 +81,9 @@ func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Mess
 	})
 	select {
 	case result := <-done:
+		if result.Decision != nil {
+			slog.Info("ledger change", "change", money.Describe(cmd))
+		}
 		return result.Reply, result.Err
 	case <-ctx.Done():
 		return nil, ctx.Err()
@@ -124,7 +131,7 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 	s.edits.ended(edit, true, err)
 	// Nobody is told of a change that a restore could lose. A gateway is told of none, and must not wait for a second disk.
 	if err == nil && cmd.Caller.Gateway == "" {
-		err = s.changes.Await(ctx)
+		err = s.archive.Await(ctx)
 	}
 	reply, _ = message.(Reply)
 	return reply, err

@@ -22,6 +22,7 @@ type Account struct {
 	Refunded  uint64        `json:"refunded"`
 	Withdrawn uint64        `json:"withdrawn"`
 	Debt      uint64        `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
+	Frozen    uint64        `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
 	Limits    AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
 }
 
@@ -45,7 +46,7 @@ func describeAccount(a *pb.Account) Account {
 	r := Account{
 		Name: a.Name, State: "active", Owner: hex.EncodeToString(a.Owner), RateCap: a.RateCap,
 		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
-		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt,
+		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt, Frozen: a.Frozen,
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
 	if a.Deleted {

@@ -24,6 +24,7 @@ type Statement struct {
 	Withdrawn uint64     `json:"withdrawn"`
 	Forfeited uint64     `json:"forfeited" doc:"The bonds of convicted workers."`
 	Debt      uint64     `json:"debt,omitempty" doc:"What it took out before a restore that the restored ledger could not cover. It is taken from all that comes in."`
+	Frozen    uint64     `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
 	Workers   []Earnings `json:"workers"`
 
 	Days  []Day `json:"days" doc:"The last 92 on which anything happened, oldest first."`
@@ -92,7 +93,7 @@ func (c Client) Statement(ctx context.Context, operator string) (Statement, erro
 	}
 	o, at := reply.Operator, func(round uint64) time.Time { return RoundTime(reply.Rules, reply.Round, reply.RoundUnixMs, round) }
 	s := Statement{
-		Operator: o.Name, Time: at(reply.Round), Funded: o.Funded, Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt,
+		Operator: o.Name, Time: at(reply.Round), Funded: o.Funded, Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt, Frozen: o.Frozen,
 		Workers: []Earnings{}, Days: []Day{}, Unlocks: []Unlock{}, WithdrawalsHeld: reply.WithdrawalsHeld,
 	}
 	for _, w := range reply.Workers {

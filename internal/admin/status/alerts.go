@@ -99,9 +99,10 @@ func (s *Summary) diagnoseStorage() {
 		s.alert(AtRisk, "ledger", "The disk is nearly full on "+list(low)+".",
 			"A node that cannot write stops, and without most of the nodes every channel does.", "Free some space there, or enlarge the disk.")
 	}
+	s.diagnoseArchives()
 	if s.withdrawalsHeld {
-		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "No money moves, so no channel can broadcast and nobody can take money out.",
-			"Redo what the backup lacks with `tombola ledger redo`, and then run `tombola ledger release`.")
+		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "Nobody can take money out. If entries may be missing, no channel can broadcast either.",
+			"Enter again what `tombola ledger restore` has listed, and then run `tombola ledger release`.")
 	}
 }
 

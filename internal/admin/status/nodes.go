@@ -44,6 +44,8 @@ type LedgerNode struct {
 	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 	DiskLow        bool   `json:"disk_low"`
+	// Archive is nil unless it answered.
+	Archive *Archive `json:"archive"`
 }
 
 // A disk is low once it has less than a fifth of its size left, and less than ampleDisk. deploy/alerts.yml has the same rule.
@@ -53,6 +55,9 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 	node := LedgerNode{Name: cmp.Or(member.Name, answer.GetName()), Address: member.Address, Round: answer.GetRound(), Leads: []uint32{}}
 	node.DiskFreeBytes, node.DiskTotalBytes = answer.GetDiskFreeBytes(), answer.GetDiskTotalBytes()
 	node.DiskLow = node.DiskFreeBytes < min(node.DiskTotalBytes/5, ampleDisk)
+	if a := answer.GetArchive(); a != nil {
+		node.Archive = &Archive{a.SharesDisk, a.BackupAgeSeconds, a.Failure}
+	}
 	if answer == nil {
 		node.Problem = noAnswer
 	}

@@ -68,11 +68,11 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 }
 
 func (s *Summary) writeLedgers(w io.Writer, rows int) {
-	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS\tDISK FREE", s.Ledgers, func(n LedgerNode) []any {
+	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS\tDISK FREE\tLAST BACKUP", s.Ledgers, func(n LedgerNode) []any {
 		if n.Problem == noAnswer {
-			return []any{cmp.Or(n.Name, "-"), n.Problem, "-", "-", n.Address, "-"}
+			return []any{cmp.Or(n.Name, "-"), n.Problem, "-", "-", n.Address, "-", "-"}
 		}
-		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes)}
+		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes), n.Archive.describe()}
 	})
 }
 

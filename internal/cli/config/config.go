@@ -57,7 +57,7 @@ func Load(path string) (*File, error) {
 // anchor makes paths mean the same wherever the node is started from.
 func (f *File) anchor(dir string) {
 	for _, path := range []*string{
-		&f.Ledger.Network, &f.Ledger.Key, &f.Ledger.NetworkKey, &f.Ledger.Dir, &f.Ledger.ChangeLog,
+		&f.Ledger.Network, &f.Ledger.Key, &f.Ledger.NetworkKey, &f.Ledger.Dir, &f.Ledger.Archive, &f.Ledger.ChangeLog,
 		&f.Gateway.Network, &f.Gateway.Key, &f.Gateway.Dir, &f.Gateway.TLSCert, &f.Gateway.TLSKey,
 		&f.Worker.Network, &f.Worker.Key, &f.Worker.Dir,
 	} {

@@ -154,7 +154,7 @@ func (n *Node) WriteConfig() error {
 	name, section := n.Role, Settings{"network": "../../network.json", "key": "node.key"}
 	switch n.Role {
 	case Ledger:
-		maps.Copy(section, Settings{"network_key": "../../network.key", "dir": "data", "listen": n.listen(linkPort)})
+		maps.Copy(section, Settings{"network_key": "../../network.key", "dir": "data", "listen": n.listen(linkPort), "archive_may_share_disk": true})
 	case Gateway:
 		maps.Copy(section, Settings{
 			"dir": "data", "link": n.listen(linkPort), "advertise_link": n.Link(),

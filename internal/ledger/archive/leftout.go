@@ -56,10 +56,10 @@ func (l *LeftOut) noteHole(s *Set, known money.Spans, before *moneyv1.Mark) {
 	}
 }
 
-// DecidedSinceFork returns what a history decided after the branch of a left-out entry had parted from it.
-// If a hole hides that place, the branch counts as beginning after the hole.
-func (s *Set) DecidedSinceFork(history money.Spans, leftOut *moneyv1.Mark) (later []Decided) {
-	fork := leftOut.Count
+// DecidedLater returns the decisions that a state has and that outrank a left-out entry: its own since their branches parted,
+// and those that earlier restores carried over from after that entry. If a hole hides where they parted, the hole's end counts.
+func (s *Set) DecidedLater(state *moneyv1.History, leftOut *moneyv1.Mark) (later []Decided) {
+	history, fork := money.Spans(state.Applied), leftOut.Count
 	for r := s.leadingTo(leftOut); r != nil; r = s.leadingTo(r.follows) {
 		if fork = r.entries.Without(history)[0].First; r.follows == nil || history.Has(r.follows) {
 			break
@@ -67,7 +67,7 @@ func (s *Set) DecidedSinceFork(history money.Spans, leftOut *moneyv1.Mark) (late
 	}
 	for _, r := range s.runs {
 		for _, d := range r.decisions {
-			if d.Mark.Count >= fork && history.Has(d.Mark) {
+			if d.Mark.Count >= fork && history.Has(d.Mark) || d.Mark.Count > leftOut.Count && money.Spans(state.LeftOut).Has(d.Mark) {
 				later = append(later, d)
 			}
 		}

@@ -1,8 +1,8 @@
 package changelog_test
 
 import (
-	"bytes"
-	"encoding/json"
+	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,80 +18,31 @@ import (
 
 var ours, theirs = proof.Key{1}, proof.Key{2}
 
-// write is a node's run, in which it logs the first changes of one life.
-func write(t *testing.T, path string, network proof.Key, last uint64) {
-	log, err := changelog.Open(path, network)
+// appendLine writes a change as a released node did.
+func appendLine(t *testing.T, path string, network proof.Key, c *pb.Change) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	require.NoError(t, err)
-	for serial := uint64(1); serial <= last; serial++ {
-		log.Append(&pb.Change{LifeUnixMs: 5, Serial: serial, Change: &pb.Change_ReturnBook{ReturnBook: make([]byte, 200)}})
-	}
-	require.NoError(t, log.Close())
+	c.Network = hex.EncodeToString(network[:8])
+	_, err = file.WriteString(changelog.Line(c) + "\n")
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func TestANodeThatStartsWritesOnlyWhatItsFileLacks(t *testing.T) {
-	for _, last := range []uint64{10, 5000} { // The second is longer than the part that a node reads.
-		path := filepath.Join(t.TempDir(), "log")
-		write(t, path, ours, last)
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, text[:len(text)-20], 0o600))
-		write(t, path, ours, last+1)
-
-		text, err = os.ReadFile(path)
-		require.NoError(t, err)
-		require.EqualValues(t, last+2, bytes.Count(text, []byte("\n")), "each once, and the torn one")
-		plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
-		require.NoError(t, err)
-		require.Empty(t, plan.Missing)
-		require.Len(t, plan.Changes, int(last+1))
+// write logs the first changes of one life.
+func write(t *testing.T, path string, network proof.Key, last uint64) {
+	for serial := uint64(1); serial <= last; serial++ {
+		appendLine(t, path, network, &pb.Change{LifeUnixMs: 5, Serial: serial, Change: &pb.Change_ReturnBook{ReturnBook: make([]byte, 200)}})
 	}
 }
 
 func TestAnotherNetworksLinesAreNeitherRepeatsNorRedone(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
 	write(t, path, theirs, 5)
-	_, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+	_, err := changelog.Read(ours, &pb.RedoResponse{}, nil, path)
 	require.ErrorContains(t, err, "another network")
 	write(t, path, ours, 2)
-	plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+	plan, err := changelog.Read(ours, &pb.RedoResponse{}, nil, path)
 	require.NoError(t, err)
 	require.Len(t, plan.Changes, 2)
-}
-
-func TestAFullDiskFailsTheLog(t *testing.T) {
-	if _, err := os.Stat("/dev/full"); err != nil {
-		t.Skip(err)
-	}
-	log, err := changelog.Open("/dev/full", ours)
-	require.NoError(t, err)
-	defer log.Close()
-	log.Append(&pb.Change{Serial: 1})
-	require.ErrorContains(t, log.Run(t.Context()), "no space left")
-}
-
-// 21d8135 passes over a line with a field that it does not know, and misses a change only if it reads a later one.
-func TestAnEarlierReleaseSeesThatItCannotReadTheLog(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "log")
-	log, err := changelog.Open(path, ours)
-	require.NoError(t, err)
-	log.Append(&pb.Change{LifeUnixMs: 5, Serial: 1, Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Upgrade: true}}})
-	require.NoError(t, log.Close())
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
-	var first struct {
-		Restored int64  `json:"restored_unix_ms,string"`
-		Serial   uint64 `json:"serial,string"`
-		Time     string `json:"time"`
-	}
-	lines := json.NewDecoder(bytes.NewReader(text))
-	lines.DisallowUnknownFields()
-	require.NoError(t, lines.Decode(&first))
-	require.Greater(t, first.Serial, uint64(1))
-
-	plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
-	require.NoError(t, err)
-	require.Empty(t, plan.Missing)
-	require.Len(t, plan.Changes, 1)
 }
 
 // Two nodes of three lose their folders and copy the third, which was behind. So x, y, z and w are lost, and b and c get their serials.
@@ -103,12 +54,9 @@ func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.
 	}
 	run := func(file string, first int, books string) string {
 		path := filepath.Join(dir, file)
-		log, err := changelog.Open(path, ours)
-		require.NoError(t, err)
 		for i, book := range []byte(books) {
-			log.Append(change(first+i, book))
+			appendLine(t, path, ours, change(first+i, book))
 		}
-		require.NoError(t, log.Close())
 		return path
 	}
 	check := func(backup, redone string, listed int, files ...string) {
@@ -119,7 +67,7 @@ func TestChangesThatALedgerLostAndWentOnWithoutAreListedAndNotRedone(t *testing.
 		}
 		plan, err := changelog.Read(ours, &pb.RedoResponse{
 			Lives: []*pb.Life{{BeganUnixMs: 5, Changes: last.Serial}}, LastChanges: map[int64]*pb.LastChange{5: {Serial: last.Serial, Time: last.Time}},
-		}, files...)
+		}, nil, files...)
 		require.NoError(t, err)
 		var books []byte
 		for _, c := range plan.Changes {

@@ -26,38 +26,26 @@ type Plan struct {
 	Missing []string
 	// Forked describes the changes that are not redone because the ledger once gave their serials out twice, and those that it should not have.
 	Forked []string
-	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
-	Closed int
-	// CanReopen says that Reopen would take some of those.
-	CanReopen bool
-	// Told has what the webhook has taken: each channel's last start or end, and every conviction.
-	Told map[playlist.Told]playlist.Told
+	// LeftOut has, in order, the changes of other histories: those that the ledger lost, or that a release or an upgrade went on without.
+	LeftOut []*pb.Change
 }
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
-func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, error) {
-	return read(network, ledger, false, paths)
-}
-
-// Reopen is like Read, but takes what releases since the backup went on without. It is the way back from one that came too soon.
-func Reopen(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, error) {
-	return read(network, ledger, true, paths)
-}
-
-func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []string) (*Plan, error) {
+// It gives told each event that the webhook has taken.
+func Read(network proof.Key, ledger *pb.RedoResponse, told func(playlist.Told), paths ...string) (*Plan, error) {
 	lives, heirs := map[int64]*pb.Life{}, heirs{map[int64]bool{}, map[int64]int64{}}
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
 		heirs.hear(life.RestoredUnixMs, life.BeganUnixMs)
 	}
-	plan, wanted, closed := &Plan{Told: map[playlist.Told]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
+	plan, wanted, closed := &Plan{}, map[id]*pb.Change{}, map[string]*pb.Change{}
 	forks, forked := &forks{latest: map[id]string{}, twice: map[id]bool{}}, map[string]bool{}
 	var upgraded int64
 	var releases []*pb.Change
 	ended := map[int64]*pb.LastChange{}
 	maps.Copy(ended, ledger.LastChanges)
 	for _, path := range paths {
-		err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error {
+		err := scan(path, networkOf(network), told, func(c *pb.Change) error {
 			if c.GetFollows().GetUpgrade() {
 				upgraded = max(upgraded, c.LifeUnixMs)
 			} else if money.IsRelease(c) {
@@ -77,19 +65,19 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 	wentBack := func(c *pb.Change) bool {
 		return c.LifeUnixMs != 0 && c.LifeUnixMs < upgraded && lives[c.LifeUnixMs] == nil
 	}
-	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || reopen || wentBack(c) || forks.abandoned(c) })
+	releases = slices.DeleteFunc(append(releases, ledger.Release), func(c *pb.Change) bool { return c == nil || wentBack(c) || forks.abandoned(c) })
 	past := pastOf(ledger, releases, ended, heirs)
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
 			switch id := idOf(c); {
 			case forks.abandoned(c), money.Has(lives[id.life], id.serial):
 				if why := forks.lacks(c, ledger.LastChanges[id.life]); why != "" && id.life >= ledger.ClosedBeforeUnixMs {
-					forked[why+": "+Line(c)] = true
+					forked[why+": "+Line(c)], closed[Line(c)] = true, c
 				}
 			case wentBack(c):
-				closed[id] = true
+				closed[Line(c)] = c
 			case past.lacks(id):
-				closed[id], plan.CanReopen = true, plan.CanReopen || heirs.of(id.life) >= ledger.ClosedBeforeUnixMs
+				closed[Line(c)] = c
 				if why := past.doubts(c); why != "" {
 					forked[why+": "+Line(c)] = true
 				}
@@ -104,7 +92,7 @@ func read(network proof.Key, ledger *pb.RedoResponse, reopen bool, paths []strin
 			return nil, err
 		}
 	}
-	plan.Closed, plan.Forked = len(closed), slices.Sorted(maps.Keys(forked))
+	plan.LeftOut, plan.Forked = slices.SortedFunc(maps.Values(closed), money.Order), slices.Sorted(maps.Keys(forked))
 	plan.Changes = slices.SortedFunc(maps.Values(wanted), money.Order)
 	plan.findMissing(ledger, lives, past)
 	plan.findSurplus(ledger, past)

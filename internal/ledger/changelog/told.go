@@ -13,12 +13,6 @@ type toldLine struct {
 	Network string         `json:"network"`
 }
 
-// AppendTold never waits for the disk.
-func (l *Log) AppendTold(t playlist.Told) {
-	line, _ := json.Marshal(toldLine{&t, l.network}) // Nothing in it can fail that.
-	l.write(string(line) + "\n")
-}
-
 // parseTold returns nil for any other line.
 func parseTold(line []byte, network string) *playlist.Told {
 	var t toldLine
@@ -26,14 +20,4 @@ func parseTold(line []byte, network string) *playlist.Told {
 		return nil
 	}
 	return t.Told
-}
-
-func (p *Plan) hear(t playlist.Told) {
-	of := playlist.Told{Channel: t.Channel}
-	if t.Convicted {
-		of = t
-	}
-	if last, known := p.Told[of]; !known || t.Compare(last) > 0 {
-		p.Told[of] = t
-	}
 }

@@ -2,6 +2,7 @@ package money
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,14 +27,24 @@ func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 		return nil
 	}
 	if a := s.accountConcerned(cmd); a != nil {
-		return &moneyv1.Decision{Owner: a.Owner, Nonce: a.Nonce}
+		return &moneyv1.Decision{Owner: FirstOwner(a.Account), Nonce: a.Nonce}
 	}
-	return &moneyv1.Decision{Owner: cmd.Caller.Key}
+	if o := s.operatorConcerned(cmd); o != nil {
+		return &moneyv1.Decision{Owner: o.Key}
+	}
+	return &moneyv1.Decision{}
 }
 
-// accountConcerned returns the account that has the name in a command that can be carried over, or nil.
+// operatorConcerned returns the operator that a transfer names, or nil.
+func (s *state) operatorConcerned(cmd *moneyv1.Command) *operator {
+	return s.operators[cmp.Or(cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator())]
+}
+
+// accountConcerned returns the account that a transfer or a change of access names, or nil.
 func (s *state) accountConcerned(cmd *moneyv1.Command) *account {
 	switch c := cmd.Change.(type) {
+	case *moneyv1.Command_FundAccount:
+		return s.accounts[c.FundAccount.Account]
 	case *moneyv1.Command_WithdrawFunds:
 		return s.accounts[c.WithdrawFunds.Account]
 	case *moneyv1.Command_UpdateAccount:
@@ -46,7 +57,16 @@ func (s *state) accountConcerned(cmd *moneyv1.Command) *account {
 
 // isSubjectOf tells the account that a decision was about from another of the same name.
 func (a *account) isSubjectOf(d *moneyv1.Decision) bool {
-	return a != nil && (bytes.Equal(a.Owner, d.Owner) || len(d.Nonce) > 0 && bytes.Equal(a.Nonce, d.Nonce))
+	return a != nil && (bytes.Equal(FirstOwner(a.Account), d.Owner) || len(d.Nonce) > 0 && bytes.Equal(a.Nonce, d.Nonce))
+}
+
+// HasNamesake reports whether the account or operator that a decision names is somebody else's here.
+func (m *Machine) HasNamesake(d *moneyv1.Decision) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	cmd := CommandOf(d)
+	a, o := m.accountConcerned(cmd), m.operatorConcerned(cmd)
+	return a != nil && !a.isSubjectOf(d) || o != nil && !bytes.Equal(o.Key, d.Owner)
 }
 
 // CommandOf decodes a decision's command.
@@ -66,10 +86,11 @@ func Carried(d *moneyv1.Decision) (part *moneyv1.Decision, whole bool) {
 	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings, *moneyv1.Command_Convict, *moneyv1.Command_Overturn, *moneyv1.Command_Revoke:
 	case *moneyv1.Command_UpdateAccount:
 		r := c.UpdateAccount
-		if !r.GetSuspended() {
+		if !r.GetSuspended() && len(r.NewOwner) == 0 {
 			return nil, false
 		}
-		kept.Change = &moneyv1.Command_UpdateAccount{UpdateAccount: &pb.UpdateAccountRequest{RequestId: r.RequestId, Account: r.Account, Suspended: r.Suspended}}
+		shutOut := &pb.UpdateAccountRequest{RequestId: r.RequestId, Account: r.Account, Suspended: r.Suspended, NewOwner: r.NewOwner, Reason: r.Reason}
+		kept.Change = &moneyv1.Command_UpdateAccount{UpdateAccount: shutOut}
 	case *moneyv1.Command_UpdateChannel:
 		r := c.UpdateChannel
 		if len(r.StreamKeyHash) == 0 && !r.GetSuspended() && !r.Delete {
@@ -84,7 +105,9 @@ func Carried(d *moneyv1.Decision) (part *moneyv1.Decision, whole bool) {
 		return nil, false
 	}
 	whole = proto.Equal(kept, &moneyv1.Command{Change: cmd.Change})
-	kept.Caller = &moneyv1.Caller{Key: cmd.Caller.GetKey(), Admin: cmd.Caller.GetAdmin(), Tenant: cmd.Caller.GetTenant()}
+	if cmd.GetUpdateAccount() != nil || cmd.GetUpdateChannel() != nil {
+		kept.Caller = &moneyv1.Caller{Key: cmd.Caller.GetKey(), Admin: cmd.Caller.GetAdmin(), Tenant: cmd.Caller.GetTenant()}
+	}
 	return &moneyv1.Decision{Command: encode(kept), Owner: d.Owner, Nonce: d.Nonce}, whole
 }
 

@@ -29,15 +29,20 @@ func fresh(name, account string) *pb.Channel {
 }
 
 func TestTheOldestDeletedChannelIsForgottenInTwoSteps(t *testing.T) {
-	s := newSaga(t)
+	inSaga(t, forgetTheOldestDeletedChannel)
+}
+
+func forgetTheOldestDeletedChannel(s *saga) {
+	t := s.t
 	before := s.world.sync(0).Version
 	s.stock("acme", 100_000, true)
+	s.run(s.m) // The archive must begin again from the stocked state.
 	_, more := s.m.Forgetting()
 	require.False(t, more, "all that an earlier release could store is kept")
 
 	s.createChannel("event", "key")
 	s.must(as("acme"), &pb.UpdateChannelRequest{RequestId: s.id(), Name: "event", Delete: true})
-	backup, seen := s.m.Snapshot(), s.world.sync(before+100_000).Version
+	seen := s.world.sync(before + 100_000).Version
 	s.must(nil, &moneyv1.Forget{})
 	require.NoError(t, s.m.Restore(s.m.Snapshot()))
 	names, more := s.m.Forgetting()
@@ -62,8 +67,8 @@ func TestTheOldestDeletedChannelIsForgottenInTwoSteps(t *testing.T) {
 	require.EqualValues(t, 8, taken.Ends, "no order for the name's last channel may reach this one")
 	s.refused(money.Taken, as("beta"), fresh("acme-1", "beta"))
 
-	s.recover(backup)
-	require.True(t, proto.Equal(taken, s.channel("acme-0")), "a backup that still has the old record is redone")
+	s.restore("")
+	require.True(t, proto.Equal(taken, s.channel("acme-0")), "a backup that still has the old record is replayed")
 }
 
 func TestAnAccountThatDeletesFasterThanTheLedgerForgetsWaits(t *testing.T) {

@@ -27,19 +27,3 @@ func TestDeletingAChannelMakesRoomForAnother(t *testing.T) {
 	again.StreamKeyHash = key("another")
 	w.refused(money.Full, as("acme"), again)
 }
-
-func TestNobodyTakesANameThatIsYetToBeRedone(t *testing.T) {
-	s := newSaga(t)
-	backup := s.m.Snapshot()
-	s.addAccount("late", 5000, 0)
-	s.addOperator("late-op")
-	s.restore(backup)
-	s.refused(money.Unmet, admin, &pb.CreateAccountRequest{Name: "late", Owner: key("stranger")})
-	s.refused(money.Unmet, admin, &pb.CreateOperatorRequest{Name: "late-op", Key: key("stranger")})
-
-	require.Empty(t, s.redo(s.files...))
-	require.Equal(t, key("late"), s.account("late").Owner)
-	require.Equal(t, key("late-op"), s.operator("late-op").Key)
-	s.must(admin, &pb.ReleaseWithdrawalsRequest{})
-	s.must(admin, &pb.CreateAccountRequest{Name: "later", Owner: key("stranger")})
-}

@@ -26,7 +26,7 @@ var (
 )
 
 // RestoreCommand returns the entry that must follow a backup's last. Each node adds it by itself, so it depends on the backup alone.
-func RestoreCommand(backup ...byte) []byte {
+func RestoreCommand(backup []byte) []byte {
 	sum := proof.Sum(backup)
 	return Encode(&moneyv1.Command{Leadership: binary.BigEndian.Uint64(sum[:]), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
 }

@@ -23,7 +23,8 @@ func (s *state) awaitsRedo() bool {
 	return s.lineage.WithdrawalsHeld && s.since(version5) && s.usesChangeLog()
 }
 
-func (s *state) usesChangeLog() bool { return true }
+// usesChangeLog reports whether the command that is being applied is from before there were archives.
+func (s *state) usesChangeLog() bool { return !s.since(version6) }
 
 func (s *state) restoreV5() {
 	l := s.lineage

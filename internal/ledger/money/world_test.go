@@ -25,7 +25,8 @@ type world struct {
 	random *rand.ChaCha8
 	serial uint64
 	// unixMs dates its commands.
-	unixMs int64
+	unixMs     int64
+	leadership uint64
 	// twin, if set, is given every command too.
 	twin *money.Machine
 	// applied, if set, hears of every command.
@@ -90,7 +91,7 @@ func command(caller *moneyv1.Caller, change proto.Message) *moneyv1.Command {
 
 func (w *world) do(caller *moneyv1.Caller, change proto.Message) money.Result {
 	cmd := command(caller, change)
-	cmd.UnixMs = w.unixMs
+	cmd.UnixMs, cmd.Leadership = w.unixMs, w.leadership
 	entry := money.Encode(cmd)
 	result := w.m.Apply(entry).(money.Result)
 	if w.applied != nil {

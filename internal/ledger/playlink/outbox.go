@@ -2,17 +2,9 @@ package playlink
 
 import (
 	"context"
-	"errors"
-	"iter"
-	"sync"
-	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // An Outbox is one group's notices.
@@ -42,28 +34,4 @@ func (o Outbox) Clock(subject string) playlist.Time { return o.client.Clock(subj
 func (c *Client) Report(ctx context.Context, subject string, report playlist.Report) error {
 	_, err := c.call(ctx, &pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
 	return err
-}
-
-// CatchUp gives a restored ledger's groups what the webhook has last taken of each channel. It needs an admin key, and is safe to repeat.
-func CatchUp(ctx context.Context, network *identity.Network, admin *identity.Identity, told iter.Seq[playlist.Told], timeout time.Duration) error {
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	c := NewClient(network, admin)
-	running.Go(func() { _ = c.Run(ctx) })
-	calls, calling := errgroup.WithContext(ctx)
-	calls.SetLimit(playlist.MaxCommands)
-	for t := range told {
-		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(calling, timeout)
-			defer cancel()
-			for {
-				if _, err := c.call(ctx, t.Command()); !errors.Is(err, ErrUnavailable) || !pace.Sleep(ctx, clientTick) {
-					return err
-				}
-			}
-		})
-	}
-	return calls.Wait()
 }

@@ -42,9 +42,8 @@ type Node interface {
 // A Server is a ledger node's side: it holds the playlist groups' machines, and drives those that the node leads.
 type Server struct {
 	// Told is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
-	// Paused reports whether the ledger is between a restore and its release. Set both before any machine is used.
-	Told   func(playlist.Told)
-	Paused func() bool
+	// Set it before any machine is used.
+	Told func(playlist.Told)
 	// Wall is this machine's clock. It may be replaced before any machine is used.
 	Wall func() time.Time
 
@@ -66,7 +65,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		Told: func(playlist.Told) {}, Paused: func() bool { return false },
+		Told: func(playlist.Told) {},
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
@@ -202,8 +201,8 @@ func (s *Server) broadcast(b *heartbeat) (interval time.Duration) {
 }
 
 func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
-	if role := conn.Peer().Role; role != proof.RoleGateway && role != proof.RoleAdmin {
-		return errors.New("only a gateway or an admin may use the playlist link")
+	if conn.Peer().Role != proof.RoleGateway {
+		return errors.New("only a gateway may use the playlist link")
 	}
 	l := &gatewayLink{conn: conn}
 	s.mu.Lock()
@@ -258,9 +257,6 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		}
 		l.late.observe(time.Now(), s.now()-e.Sent)
 		s.mu.Unlock()
-		if conn.Peer().Role == proof.RoleAdmin {
-			return nil // Its clocks date nothing.
-		}
 		if s.calendar.hear(conn.Peer().Name, e.UnixMs); !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
@@ -312,13 +308,10 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	switch {
 	case cmd.GetBar() != nil || cmd.GetForget() != nil:
 		return errors.New("only a ledger node may bar or forget a channel")
-	case (cmd.GetTold() != nil) != (l.conn.Peer().Role == proof.RoleAdmin):
-		return errors.New("only an admin may say what the webhook was told, and only a gateway may give any other command")
+	case cmd.GetTold() != nil:
+		return errors.New("only a restore may say what the webhook was told")
 	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):
 		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)
-	case cmd.GetCollect() != nil && s.Paused():
-		// Until the change logs have been redone, a notice may be one that the service has had.
-		from.tell(kindResult)
 	default:
 		cmd.Displaces = 0 // Only the leader says so.
 		g.proposer.submit(from, cmd)

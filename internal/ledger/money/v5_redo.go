@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -20,7 +18,7 @@ const MaxRedone = 200
 var redoer = &moneyv1.Caller{Key: new(proof.Key)[:], Admin: true}
 
 // redo makes each change that the ledger does not have. A change says what happened, and not what was asked for,
-// so the rules that allowed it are not asked again. It is logged again as it was, since its own life's log may be gone by the next restore.
+// so the rules that allowed it are not asked again.
 func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 	l := s.lineage
 	switch {
@@ -61,7 +59,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 		return Refuse(Invalid, "no earlier life of this ledger can have made it")
 	}
 	s.outlive(name)
-	now, logged := s.now, proto.CloneOf(c) // Parts of c become records.
+	now := s.now
 	if then, err := time.Parse(time.RFC3339, c.Time); err == nil {
 		s.now = then.UnixMilli()
 	}
@@ -74,9 +72,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 		life = &pb.Life{RestoredUnixMs: c.RestoredUnixMs, BeganUnixMs: c.LifeUnixMs}
 		l.Earlier = append(l.Earlier, life)
 	}
-	if gain(life, c.Serial); s.hooks.Redone != nil {
-		s.hooks.Redone(logged)
-	}
+	gain(life, c.Serial)
 	return err
 }
 

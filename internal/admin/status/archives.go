@@ -1,0 +1,52 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// An Archive is the folder from which a ledger node's state can be restored.
+type Archive struct {
+	// SharesDisk says that losing the node's disk would lose it too.
+	SharesDisk       bool   `json:"shares_disk"`
+	BackupAgeSeconds uint64 `json:"backup_age_seconds"`
+	// Failure is why it cannot be written, or empty.
+	Failure string `json:"failure"`
+}
+
+// oldBackup is twice the time between two. deploy/alerts.yml has the same rule.
+const oldBackup = 2 * time.Hour
+
+func (a *Archive) backupAge() time.Duration { return time.Duration(a.BackupAgeSeconds) * time.Second }
+
+func (a *Archive) describe() string {
+	if a == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%.0f min ago", a.backupAge().Minutes())
+}
+
+func (s *Summary) diagnoseArchives() {
+	var answered []*Archive
+	for _, n := range s.Ledgers {
+		if n.Archive == nil {
+			continue
+		}
+		if answered = append(answered, n.Archive); n.Archive.Failure != "" {
+			s.alert(AtRisk, "ledger", fmt.Sprintf("%s cannot write its archive: %s.", n.Name, n.Archive.Failure),
+				"While it leads, staff's and customers' changes get errors, and no withdrawal unlocks.", "Mend or free the disk of `ledger.archive`. The node then goes on by itself.")
+		}
+	}
+	if len(answered) == 0 {
+		return
+	}
+	if !slices.ContainsFunc(answered, func(a *Archive) bool { return !a.SharesDisk }) {
+		s.alert(AtRisk, "ledger", "No ledger node keeps its archive on a second disk.", "If the nodes' disks are lost, there is nothing to restore from.",
+			"Set `ledger.archive` to a folder on another disk. If a tool copies the archive away, set `ledger.archive_may_share_disk`.")
+	}
+	if !slices.ContainsFunc(answered, func(a *Archive) bool { return a.backupAge() < oldBackup }) {
+		s.alert(AtRisk, "ledger", "No ledger node has made a backup in the last two hours.", "A restore would be slow, and may not reach the present.",
+			"Read the nodes' logs, and check the disk of `ledger.archive`.")
+	}
+}

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"cmp"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/raft"
+)
+
+// archiveDir keeps the archive of a node that was set up for a change log on that log's disk.
+func (c Config) archiveDir() string {
+	if c.Archive == "" && c.ChangeLog != "" {
+		return filepath.Join(filepath.Dir(c.ChangeLog), "archive")
+	}
+	return cmp.Or(c.Archive, filepath.Join(c.Dir, "archive"))
+}
+
+// openArchive needs the service's machines, and its node only once the archive runs.
+func (s *service) openArchive(cfg Config) (err error) {
+	s.archive, err = archive.Open(archive.Config{
+		FS: vfs.Default, Dir: cfg.archiveDir(), Node: s.name, Key: archive.NewKey(s.secret), Backups: cfg.ArchiveBackups,
+		Freeze: s.freeze, Usage: s.recentUsage,
+	})
+	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
+		slog.Warn("the archive is on the disk whose loss it must cover; set ledger.archive to a folder on another", "archive", cfg.archiveDir())
+		archiveSharesDiskGauge.Set(1)
+	}
+	return err
+}
+
+func isOneDisk(a, b string) bool {
+	first, errA := os.Stat(a)
+	second, errB := os.Stat(b)
+	return errA == nil && errB == nil && first.Sys().(*syscall.Stat_t).Dev == second.Sys().(*syscall.Stat_t).Dev
+}
+
+// freeze takes the playlist groups first, so that none has an order that the money group has yet to give.
+func (s *service) freeze() *archive.Frozen {
+	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
+		if !s.node.Status(g).Serving {
+			return nil // Its machine may not have loaded its snapshot.
+		}
+	}
+	groups := []func(io.Writer) error{nil}
+	for _, m := range s.playlists.Machines() {
+		groups = append(groups, m.Freeze())
+	}
+	state := &archive.Frozen{Groups: groups}
+	state.Head, groups[moneyGroup] = s.machine.FreezeWithHead()
+	state.Head.PlaylistGroups = uint32(s.network.PlaylistGroups)
+	return state
+}
+
+func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {
+	s.playlists.RecentUsage(func(channel string, u playlist.Usage) {
+		all = append(all, &moneyv1.Batch_Usage{Channel: channel, Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+	})
+	return all
+}
+
+func (s *service) archiveDelivered(t playlist.Told) {
+	s.archive.AppendDelivered(&moneyv1.Batch_Delivered{Channel: t.Channel, Broadcast: t.Broadcast, Resumes: t.Times, OnAir: t.OnAir, Convicted: t.Convicted})
+}
+
+func (s *service) describeArchive() *pb.GetNodeResponse_Archive {
+	status := s.archive.Status()
+	described := &pb.GetNodeResponse_Archive{SharesDisk: s.archiveSharesDisk, BackupAgeSeconds: uint64(status.BackupAge.Seconds())}
+	if status.Failure != nil {
+		described.Failure = status.Failure.Error()
+	}
+	return described
+}
+
+// logUnlocked tells staff what to pay. After a restart or a restore, it may repeat an id.
+func logUnlocked(u *moneyv1.Unlock) {
+	slog.Info("withdrawal unlocked", "account", u.GetAccount(), "operator", u.GetOperator(), "id", u.RequestId, "amount", u.Amount)
+}

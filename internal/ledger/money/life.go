@@ -1,0 +1,60 @@
+package money
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Restores make a tree of a ledger's history. Each branch is a life. Gateways and workers notice a restore by its new name,
+// and number broadcasts from it.
+
+// wrongClockSpreadMs is how widely the names of lives are scattered when the clock cannot tell them apart.
+const wrongClockSpreadMs = 1 << 28
+
+// Name returns the date that tells a life from all others of its network.
+func Name(life *pb.Life) int64 { return cmp.Or(life.GetBeganUnixMs(), life.GetRestoredUnixMs()) }
+
+// dateAfter returns a name for a new life. With a clock that is behind, chance keeps two restores of one backup apart.
+func (s *state) dateAfter(earlier int64, entropy []byte) int64 {
+	if s.now > earlier {
+		return s.now
+	}
+	chance := proof.Sum(binary.BigEndian.AppendUint64(slices.Clip(entropy), uint64(s.now)))
+	return earlier + 1 + int64(binary.BigEndian.Uint64(chance[:])%wrongClockSpreadMs)
+}
+
+func (s *state) begin(life *pb.Life, upgrade bool) {
+	l := s.lineage
+	if l.Present.BeganUnixMs == 0 {
+		s.carryCapsOver()
+	}
+	if Name(l.Present) > 0 || l.Present.Changes > 0 {
+		l.Earlier = append(l.Earlier, l.Present)
+	}
+	if l.Present = life; len(l.Earlier) > 0 || l.WithdrawalsHeld || upgrade {
+		s.logLineage(upgrade)
+	}
+}
+
+// nameLife begins a life at a founding or an upgrade. One that is tried twice must not number its changes alike.
+func (s *state) nameLife(cmd *moneyv1.Command) {
+	if l := s.lineage; s.since(version5) && l.Present.BeganUnixMs == 0 && !l.Resuming && cmd.GetRestore() == nil {
+		s.begin(&pb.Life{RestoredUnixMs: l.Present.RestoredUnixMs, BeganUnixMs: s.dateAfter(Name(l.Present), nil)}, s.rules != nil)
+	}
+}
+
+// resume begins the life that follows a restore.
+func (s *state) resume(entropy []byte) {
+	l := s.lineage
+	if l.Resuming = false; !s.since(version5) {
+		l.Earlier, l.Present = s.lives(), &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
+		return
+	}
+	date := s.dateAfter(max(Name(l.Present), s.recovery.NewestLife), entropy)
+	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date}, false)
+}

@@ -1,0 +1,53 @@
+package playlist
+
+import "slices"
+
+// A restore takes a group back to an hourly backup. These methods add what the archive has from after that.
+// They are not commands, so they are only for a machine that no node is running.
+
+// CatchUp tells the group what the webhook has last taken of a channel, or that it has taken a conviction.
+func (m *Machine) CatchUp(t Told) { m.catchUp(t, &Outcome{}) }
+
+// RaiseUsage brings a channel's total for an hour up to the one that it had later.
+func (m *Machine) RaiseUsage(name string, total Usage) {
+	ch, refusal := m.channel(name, true)
+	if refusal != 0 {
+		return
+	}
+	if had := ch.usage.total(total.Hour); total.Ms > had.Ms {
+		ch.usage.add(Usage{total.Hour, total.Ms - had.Ms, total.Price - min(had.Price, total.Price)})
+	}
+}
+
+// Histories returns the usage of every channel that has any.
+func (m *Machine) Histories() map[string]History {
+	all := map[string]History{}
+	for name, ch := range m.channels {
+		if ch.usage.newest.Hour != 0 {
+			all[name] = ch.usage
+		}
+	}
+	return all
+}
+
+// Recent returns the totals of the last two hours that were added to.
+func (h *History) Recent() []Usage {
+	recent := []Usage{h.total(h.newest.Hour)}
+	if len(h.closed) > 0 {
+		recent = slices.Insert(recent, 0, h.total(h.closed[len(h.closed)-1].Hour))
+	}
+	return recent
+}
+
+func (h *History) total(hour uint32) Usage {
+	sum := Usage{Hour: hour}
+	for _, u := range h.closed {
+		if u.Hour == hour {
+			sum.include(u)
+		}
+	}
+	if h.newest.Hour == hour {
+		sum.include(h.newest)
+	}
+	return sum
+}

@@ -1,0 +1,103 @@
+package restore
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/raft"
+)
+
+// files is a request's paths, by kind.
+type files struct {
+	archives []string
+	// backups are those that staff took with `ledger backup`.
+	backups []*archive.Backup
+	// These are from before there were archives.
+	oldBackups []*ledger
+	changeLogs []string
+}
+
+func findFiles(r Request) (*files, error) {
+	f := &files{}
+	for _, path := range r.Paths {
+		if err := f.add(r, path); err != nil {
+			return nil, err
+		}
+	}
+	return f, nil
+}
+
+func (f *files) add(r Request, path string) error {
+	info, err := r.FS.Stat(path)
+	if err != nil {
+		return err
+	}
+	own, foreign, err := search(r, path)
+	switch {
+	case err != nil:
+		return err
+	case len(own) > 0:
+		f.archives = append(f.archives, own...)
+	case foreign:
+		return fmt.Errorf("%s is the archive of another network; check the network's secret key", path)
+	case info.IsDir():
+		return fmt.Errorf("%s has no archive; give the folder at ledger.archive, or an earlier release's backup and change logs as files", path)
+	default:
+		return f.addOther(r, path)
+	}
+	return nil
+}
+
+// search returns the network's archive files at or under a path, and reports whether another network has any.
+func search(r Request, path string) (own []string, foreign bool, err error) {
+	if archived, ours := archive.NewKey(r.Network).IsFile(r.FS.PathBase(path)); archived && ours {
+		return []string{path}, false, nil
+	} else if archived {
+		return nil, true, nil
+	}
+	if info, err := r.FS.Stat(path); err != nil || !info.IsDir() {
+		return nil, false, err
+	}
+	if r.FS.PathBase(path) == "lost+found" { // Only root can read that of a mounted disk.
+		return nil, false, nil
+	}
+	names, err := r.FS.List(path)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		more, other, err := search(r, r.FS.PathJoin(path, name))
+		if err != nil {
+			return nil, false, err
+		}
+		own, foreign = append(own, more...), foreign || other
+	}
+	return own, foreign, err
+}
+
+// addOther takes a backup or a change log.
+func (f *files) addOther(r Request, path string) error {
+	file, err := r.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	l := &ledger{network: r.Network.Key()}
+	if err := raft.ReplayBackup(data, l.network, l.reset); err != nil {
+		if start := strings.TrimLeft(string(data[:min(len(data), 64)]), "\ufeff \r\n"); start != "" && start[0] != '{' {
+			return fmt.Errorf("%s is not a file of an archive or a change log, and %w", path, err)
+		}
+		f.changeLogs = append(f.changeLogs, path)
+		return nil
+	}
+	if head, _ := l.money.FreezeWithHead(); head.Moment.Mark == nil {
+		f.oldBackups = append(f.oldBackups, l)
+	} else {
+		f.backups = append(f.backups, &archive.Backup{Path: path, Head: head, Snapshots: l.snapshots})
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A ledger is the machines of all groups, with no node.
+type ledger struct {
+	network   proof.Key
+	money     *money.Machine
+	playlists *playlink.Server
+}
+
+// reset makes new machines for so many groups.
+func (l *ledger) reset(groups int) []raft.Machine {
+	l.money, l.playlists = money.New(), playlink.NewServer(&identity.Network{PlaylistGroups: groups - 1})
+	return l.machines()
+}
+
+func (l *ledger) machines() []raft.Machine {
+	return append([]raft.Machine{l.money}, l.playlists.Machines()...)
+}
+
+func (l *ledger) snapshots() (all [][]byte, err error) {
+	for _, m := range l.machines() {
+		var snapshot bytes.Buffer
+		if err := m.Freeze()(&snapshot); err != nil {
+			return nil, err
+		}
+		all = append(all, snapshot.Bytes())
+	}
+	return all, nil
+}
+
+func (l *ledger) backup() ([]byte, error) {
+	snapshots, err := l.snapshots()
+	return raft.BackupOf(l.network, snapshots), err
+}
+
+// replay returns the ledger at an end. Its playlist groups are those of the backup, with the usage and the webhook's progress from after it.
+func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, error) {
+	snapshots, err := end.Base.Snapshots()
+	if err != nil {
+		return nil, err
+	}
+	l := &ledger{network: network}
+	for group, m := range l.reset(len(snapshots)) {
+		if err := m.Restore(snapshots[group]); err != nil {
+			return nil, fmt.Errorf("%s: %w", end.Base.Path, err)
+		}
+	}
+	if err := set.Replay(end, l.money); err != nil {
+		return nil, err
+	}
+	delivered := deliveries{}
+	err = set.Batches(l.money.History().Applied, end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
+		for _, u := range b.Usage {
+			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+		}
+		for _, d := range b.Delivered {
+			delivered.add(playlist.Told{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
+		}
+	})
+	l.catchUp(delivered)
+	return l, err
+}
+
+// deliveries has what the webhook has taken: each channel's last start or end, and every conviction.
+type deliveries map[playlist.Told]playlist.Told
+
+func (d deliveries) add(t playlist.Told) {
+	of := playlist.Told{Channel: t.Channel}
+	if t.Convicted {
+		of = t
+	}
+	if last, known := d[of]; !known || t.Compare(last) > 0 {
+		d[of] = t
+	}
+}
+
+func (l *ledger) catchUp(delivered deliveries) {
+	for _, t := range slices.SortedFunc(maps.Values(delivered), func(a, b playlist.Told) int { return cmp.Or(cmp.Compare(a.Channel, b.Channel), a.Compare(b)) }) {
+		l.playlists.MachineOf(t.Channel).CatchUp(t)
+	}
+}

@@ -1,0 +1,232 @@
+// Package restore rebuilds a lost ledger from its nodes' archives, with no node running.
+//
+// It only ever reaches a state that the ledger once had, by replaying the entries that led to it. It never merges two
+// branches, and no clock decides anything. See journal/decisions/ledger/restore-by-replay.md.
+package restore
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Request says what to restore from.
+type Request struct {
+	FS      vfs.FS
+	Network *proof.Signer
+	// Paths are folders, which are searched for archives, and files: backups, and the change logs of an earlier release.
+	Paths []string
+	// To is the hash of the end to restore to. It is needed only if something must be left out.
+	To string
+	// Reached, if set, sees the replayed money state before the restore changes it.
+	Reached func(*money.Machine)
+}
+
+// An End is a state that the files stop at.
+type End struct {
+	Hash    string `json:"hash"`
+	Entries uint64 `json:"entries"`
+	// Time is by the clock of the ledger's leader, which may have been wrong.
+	Time time.Time `json:"time"`
+	File string    `json:"file"`
+	// Restorable is false if a hole lies between it and every backup.
+	Restorable bool `json:"restorable"`
+	// Dismissed says that an earlier restore has left it out.
+	Dismissed bool `json:"dismissed"`
+}
+
+// An Outcome is a finished restore.
+type Outcome struct {
+	// Backup is for `ledger create --from-backup`.
+	Backup []byte `json:"-"`
+	End    End    `json:"end"`
+	// Replayed counts the entries after the backup that was used.
+	Replayed uint64 `json:"replayed"`
+	LeftOut  uint64 `json:"left_out"`
+	// Paused says that entries may be missing, so that nothing is broadcast before the release.
+	Paused bool `json:"paused"`
+	// These are the left-out decisions: those that were carried over, those of them that wait, and those that staff must enter again.
+	Carried    []string `json:"carried"`
+	Waiting    []string `json:"waiting"`
+	EnterAgain []string `json:"enter_again"`
+	// Namesakes are about an account or an operator whose name is somebody else's in the restored ledger.
+	Namesakes []string `json:"namesakes"`
+	Warnings  []string `json:"warnings"`
+}
+
+// Stopped is the error of a restore that would have to leave something out, and was not told where to end.
+type Stopped struct {
+	Cause    string   `json:"cause"`
+	Ends     []End    `json:"ends"`
+	Warnings []string `json:"warnings"`
+}
+
+func (s *Stopped) Error() string {
+	if !slices.ContainsFunc(s.Ends, func(e End) bool { return e.Restorable }) {
+		return s.Cause + "; add another node's archive, or a backup"
+	}
+	return s.Cause + "; add the other nodes' archives, or choose where to end with --to HASH"
+}
+
+// Run changes no file.
+func Run(r Request) (*Outcome, error) {
+	files, err := findFiles(r)
+	if err != nil {
+		return nil, err
+	}
+	if len(files.oldBackups)+len(files.changeLogs) > 0 {
+		return importChangeLogs(r, files)
+	}
+	set, err := archive.Read(r.FS, archive.NewKey(r.Network), files.archives)
+	if err != nil {
+		return nil, err
+	}
+	set.Backups = append(set.Backups, files.backups...)
+	return replayArchives(r, set, files)
+}
+
+func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error) {
+	ends, warnings := set.Ends(), []string{}
+	for _, path := range set.Damaged {
+		warnings = append(warnings, path+" is damaged, and only the rest of it was used")
+	}
+	stop := func(cause string) error { return &Stopped{cause, describeAll(ends), warnings} }
+	end, err := choose(ends, r.To)
+	if err != nil {
+		return nil, stop(err.Error())
+	}
+	ledger, err := replay(r.Network.Key(), set, end)
+	if err != nil {
+		return nil, err
+	}
+	history := ledger.money.History()
+	left := set.LeftOutOf(history)
+	if len(left.Entries) > 0 && r.To == "" {
+		return nil, stop(fmt.Sprintf("the files have %d entries of a branch that an earlier restore left out without seeing them", left.Entries.Count()))
+	}
+	if r.Reached != nil {
+		r.Reached(ledger.money)
+	}
+	for _, last := range left.Holes {
+		warnings = append(warnings, fmt.Sprintf("no file has entry %d of what is left out, or some before it; check your own records for withdrawals and bans from then", last))
+	}
+	out := newOutcome(describe(end), warnings)
+	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
+	// A backup that staff took says nothing of what came after it.
+	whole := len(left.Entries)+len(warnings) == 0 && slices.Contains(files.archives, end.Path)
+	found := &moneyv1.Replay{Whole: whole, NewestLife: set.NewestLife(), LeftOut: left.Entries}
+	for _, d := range left.Decisions {
+		if !isOutdated(d, set, history) {
+			out.sort(ledger, found, d.Decision)
+		}
+	}
+	return out, out.finish(ledger, found)
+}
+
+func newOutcome(end End, warnings []string) *Outcome {
+	return &Outcome{End: end, Warnings: warnings, Carried: []string{}, Waiting: []string{}, EnterAgain: []string{}, Namesakes: []string{}}
+}
+
+// choose returns the end that staff have named, or else the only one.
+func choose(ends []*archive.End, to string) (*archive.End, error) {
+	candidates := slices.DeleteFunc(slices.Clone(ends), func(e *archive.End) bool {
+		if to == "" {
+			return e.Dismissed
+		}
+		return !strings.EqualFold(hashOf(e.Mark.Hash), to)
+	})
+	restorable := slices.DeleteFunc(slices.Clone(candidates), func(e *archive.End) bool { return e.Base == nil })
+	switch {
+	case len(candidates) == 0 && to != "":
+		return nil, fmt.Errorf("no end has the hash %.80q", to)
+	case len(restorable) == 0:
+		return nil, errors.New("no backup leads to the end of the entries")
+	case len(restorable) > 1:
+		return nil, errors.New("the history forks, since the ledger has gone on from one state more than once")
+	case len(candidates) > 1:
+		return nil, errors.New("the entries have a hole")
+	}
+	return restorable[0], nil
+}
+
+// hashOf is as much of a hash as staff need to type.
+func hashOf(hash []byte) string { return hex.EncodeToString(hash[:8]) }
+
+func describe(e *archive.End) End {
+	return End{hashOf(e.Mark.Hash), e.Mark.Count, time.UnixMilli(e.UnixMs).UTC().Truncate(time.Second), e.Path, e.Base != nil, e.Dismissed}
+}
+
+func describeAll(ends []*archive.End) []End {
+	all := []End{}
+	for _, e := range ends {
+		all = append(all, describe(e))
+	}
+	return all
+}
+
+// isOutdated reports whether a left-out decision sets a key in whose place the ledger has a later one.
+func isOutdated(d archive.Decided, set *archive.Set, history *moneyv1.History) bool {
+	cmd := money.CommandOf(d.Decision)
+	if update := cmd.GetUpdateChannel(); keySetBy(cmd) == "" || update.GetSuspended() || update.GetDelete() || cmd.GetCreateChannel() != nil {
+		return false
+	}
+	return slices.ContainsFunc(set.DecidedLater(history, d.Mark), func(later archive.Decided) bool {
+		return keySetBy(money.CommandOf(later.Decision)) == keySetBy(cmd)
+	})
+}
+
+// keySetBy names the stream key or the owner's key that a command sets, if it does.
+func keySetBy(cmd *moneyv1.Command) string {
+	switch {
+	case cmd.GetCreateChannel() != nil:
+		return "channel " + cmd.GetCreateChannel().Name
+	case len(cmd.GetUpdateChannel().GetStreamKeyHash()) > 0:
+		return "channel " + cmd.GetUpdateChannel().Name
+	case len(cmd.GetUpdateAccount().GetNewOwner()) > 0:
+		return "account " + cmd.GetUpdateAccount().Account
+	}
+	return ""
+}
+
+// sort lists a left-out decision, and adds to found whatever of it is carried over.
+func (o *Outcome) sort(l *ledger, found *moneyv1.Replay, d *moneyv1.Decision) {
+	part, whole := money.Carried(d)
+	if part != nil {
+		found.Carried = append(found.Carried, part)
+	}
+	if l.money.HasNamesake(d) {
+		o.Namesakes = append(o.Namesakes, money.Describe(money.CommandOf(d)))
+		return
+	}
+	if part != nil {
+		o.Carried = append(o.Carried, money.Describe(money.CommandOf(part)))
+	}
+	if !whole {
+		o.EnterAgain = append(o.EnterAgain, money.Describe(money.CommandOf(d)))
+	}
+}
+
+// finish applies the restore itself, which begins a new branch of the ledger's history.
+func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
+	cmd := &moneyv1.Command{Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli(), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}}
+	if err := l.money.Apply(money.Encode(cmd)).(money.Result).Err; err != nil {
+		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
+	}
+	for _, d := range l.money.Waiting() {
+		o.Waiting = append(o.Waiting, money.Describe(money.CommandOf(d)))
+	}
+	o.Paused = l.money.Stats().Paused
+	o.Backup, err = l.backup()
+	return err
+}
