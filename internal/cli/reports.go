@@ -20,9 +20,18 @@ func (r healthResult) Print(w io.Writer) {
 	if f := r.Feed; f != nil {
 		lines(w, "Input", fmt.Sprintf("%dx%d, %g frames a second, %d kbit/s, %s", f.Width, f.Height, f.FrameRate, f.Kbps, f.Codecs),
 			"Level", f.Level, "Last minute", fmt.Sprintf("%d segments, of which %d gaps", f.Segments, f.Gaps))
+		if f.KeyframeMs > 0 {
+			lines(w, "Keyframes", fmt.Sprintf("%.1f s apart", float64(f.KeyframeMs)/1000))
+		}
 		if f.MedianWaitMs != nil {
 			lines(w, "Wait", fmt.Sprintf("median %d ms, longest %d ms", *f.MedianWaitMs, *f.LongestWaitMs))
 		}
+	}
+	if f := r.Frames; f != nil {
+		lines(w, "Frames", fmt.Sprintf("video %d in, %d out; audio %d in, %d out", f.VideoIn, f.VideoOut, f.AudioIn, f.AudioOut))
+	}
+	for _, d := range r.Drops {
+		lines(w, "Dropped "+d.What, fmt.Sprintf("%d at %s, the last %d s ago: %s", d.Count, d.Gateway, d.AgeMs/1000, d.Cause))
 	}
 	for _, t := range r.Troubles {
 		fmt.Fprintf(w, "%d s ago\t%s (%d in a row at %s)\n", t.AgeMs/1000, t.Cause, t.Count, t.Gateway)

@@ -177,7 +177,7 @@ func (b *Broadcast) Expect(video, audio bool) { b.cutter.Expect(video, audio) }
 func (b *Broadcast) Feed(read func() error) {
 	err := Parse(read)
 	if errors.Is(err, crash.ErrParser) {
-		b.cutter = b.newCutter()
+		b.dropCutter()
 	}
 	if err != nil {
 		b.stop(err)
@@ -200,7 +200,15 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 	}
 	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
 	cutter.OnLate = func(audio bool) { b.server.Report(b.channel, lateTrack(audio)) }
+	cutter.OnTally = func(t segmenter.Tally) { b.server.Troubles.Frames.add(b.channel, t) }
+	cutter.TracksOnAir = b.tracksOnAir
 	return cutter
+}
+
+// dropCutter gives up the frames that are in no segment.
+func (b *Broadcast) dropCutter() {
+	b.cutter.Abandon()
+	b.cutter = b.newCutter()
 }
 
 // Malformed blames the stream for an error, unless that is a lack of memory.
@@ -228,7 +236,7 @@ func (b *Broadcast) Finish() error {
 	}
 	undecodable := Malformed(b.cutter.Undecodable())
 	b.abandon(errAbandoned)
-	b.cutter = b.newCutter() // This drops the frames of the last.
+	b.dropCutter()
 	b.held.Release()
 	b.flights.Wait()
 	b.idle.Stop()

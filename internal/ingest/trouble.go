@@ -36,7 +36,7 @@ var ErrDamage = errors.New("part of the video arrived damaged or not at all, and
 // lateTrack is the damage of a track that came after its time had been listed.
 func lateTrack(audio bool) error {
 	if audio {
-		return Reword(ErrDamage, "the audio came seconds behind the video, or its timestamps went back, and silence or earlier sound was listed in its place; send the tracks interleaved, on one clock")
+		return Reword(ErrDamage, "the audio came seconds behind the video, so it is played late, and the picture is held until it has caught up; send the tracks interleaved")
 	}
 	return Reword(ErrDamage, "the video came seconds behind the audio, and the last picture was listed in its place; send the tracks interleaved, and a source that pauses with no lookahead (for x264, -tune zerolatency)")
 }
@@ -74,6 +74,9 @@ type Trouble struct {
 
 // Troubles keeps each channel's newest Trouble. Its zero value is ready.
 type Troubles struct {
+	// Frames has what was dropped, whether or not that is a trouble.
+	Frames FrameCounts
+
 	mu       sync.Mutex
 	channels map[string]Trouble
 	pruned   time.Time

@@ -10,13 +10,15 @@
  *   segments: number, gaps: number, median_wait_ms: number | null, longest_wait_ms: number | null,
  *   recent: Segment[]}} Feed
  * @typedef {{gateway: string, cause: string, count: number, age_ms: number}} Trouble
+ * @typedef {Trouble & {what: "video" | "audio" | "data" | "rendition"}} Drop
+ * @typedef {{video_in: number, video_out: number, audio_in: number, audio_out: number}} Frames
  * @typedef {{worker: string, operator: string, purpose: string, outcome: string, start_ms: number,
  *   end_ms: number | null}} Run
  * @typedef {{gateway: string, time: string, position: number, outcome: string, cause: string, late_ms: number,
  *   wait_ms: number, stages_ms: Record<string, number>, runs?: Run[]}} Incident
  * @typedef {{channel: Row, alerts: Alert[],
  *   health: {gateway?: string, feed?: Feed, troubles: Trouble[], incidents: Incident[],
- *     silent_gateways?: string[]}}} ChannelPage
+ *     frames?: Frames, dropped: Drop[], silent_gateways?: string[]}}} ChannelPage
  * @typedef {{network: string, round: number, trouble: string, age_seconds: number | null, watch: string,
  *   state: State, alerts: Alert[], reporting: number,
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,

@@ -56,6 +56,28 @@ function verdict({ alerts, channel, health }) {
   return items;
 }
 
+const dropUnits = { video: "Pictures", audio: "Frames of sound", data: "Messages", rendition: "Segments" };
+
+/** @param {ChannelPage["health"]} health */
+function drops({ frames: f, dropped }) {
+  const items = dropped.map((d) =>
+    html(
+      "li",
+      {},
+      html(
+        "span",
+        { class: "dim" },
+        `${dropUnits[d.what]}: ${whole(d.count)}, the last ${duration(d.age_ms / 1000)} ago, at ${d.gateway}`,
+      ),
+      html("p", {}, d.cause),
+    ),
+  );
+  if (!f) return items;
+  const pictures = `${whole(f.video_out)} of ${whole(f.video_in)} pictures`;
+  const sound = `${whole(f.audio_out)} of ${whole(f.audio_in)} frames of sound`;
+  return [...items, html("li", { class: "dim" }, `${pictures} and ${sound} are in segments so far.`)];
+}
+
 /** @type {(name: string, page: ChannelPage | null, o: Overview) => void} */
 export function showChannel(name, page, o) {
   element("channel-name").textContent = name;
@@ -88,5 +110,6 @@ export function showChannel(name, page, o) {
   );
   const none = () => html("li", { class: "dim" }, health.silent_gateways ? "None at the gateways that answer" : "None");
   patch(element("channel-troubles"), troubles.length > 0 ? troubles : [none()]);
+  patch(element("channel-drops"), health.dropped.length > 0 ? drops(health) : [none(), ...drops(health)]);
   patch(element("channel-incidents"), health.incidents.length > 0 ? health.incidents.map(incidentItem) : [none()]);
 }

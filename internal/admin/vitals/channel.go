@@ -17,19 +17,39 @@ type Channel struct {
 	// Both have the newest first.
 	Troubles  []Trouble  `json:"troubles,omitempty"`
 	Incidents []Incident `json:"incidents,omitempty"`
+	// Frames is nil unless a stream was cut into segments here in the last 10 minutes.
+	Frames *Frames `json:"frames,omitempty"`
+	Drops  []Drop  `json:"dropped,omitempty"`
+}
+
+// Frames counts a channel's frames, from when its input last began after a pause of 10 minutes.
+type Frames struct {
+	VideoIn  int `json:"video_in"`
+	VideoOut int `json:"video_out" doc:"Those that were cut into segments. The rest were dropped, or belong to the next segment."`
+	AudioIn  int `json:"audio_in"`
+	AudioOut int `json:"audio_out"`
+}
+
+// A Drop is all of one kind that a channel has lost for one cause.
+type Drop struct {
+	What  string `json:"what" enum:"video,audio,data,rendition"`
+	Cause string `json:"cause"`
+	Count int    `json:"count" doc:"Frames of video or audio, messages or packets of data, or segments of a rendition."`
+	AgeMs int64  `json:"age_ms" doc:"Since the last was dropped."`
 }
 
 // A Feed describes a channel's segments of about the last minute.
 type Feed struct {
-	AgeMs     int64   `json:"age_ms" doc:"Since the last segment was decided."`
-	Codecs    string  `json:"codecs" doc:"The source's, as RFC 6381 names them."`
-	Width     int     `json:"width"`
-	Height    int     `json:"height"`
-	FrameRate float64 `json:"frame_rate"`
-	Kbps      int     `json:"kbps" doc:"The source's video and sound."`
-	Level     string  `json:"level" doc:"How much of the ladder the last segment was given: whole, no-top or lowest-alone."`
-	Segments  int     `json:"segments"`
-	Gaps      int     `json:"gaps"`
+	AgeMs      int64   `json:"age_ms" doc:"Since the last segment was decided."`
+	Codecs     string  `json:"codecs" doc:"The source's, as RFC 6381 names them."`
+	Width      int     `json:"width"`
+	Height     int     `json:"height"`
+	FrameRate  float64 `json:"frame_rate"`
+	KeyframeMs int64   `json:"keyframe_interval_ms" doc:"Between the last two keyframes. 0 until two have come."`
+	Kbps       int     `json:"kbps" doc:"The source's video and sound."`
+	Level      string  `json:"level" doc:"How much of the ladder the last segment was given: whole, no-top or lowest-alone."`
+	Segments   int     `json:"segments"`
+	Gaps       int     `json:"gaps"`
 	// Both leave gaps out, and are nil if there is nothing else.
 	MedianWaitMs  *int64    `json:"median_wait_ms" doc:"From a segment's last byte to its listing."`
 	LongestWaitMs *int64    `json:"longest_wait_ms"`

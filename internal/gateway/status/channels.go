@@ -66,6 +66,7 @@ type segment struct {
 	Decision
 	channel, video, audio string
 	width, height         int
+	keyframeInterval      time.Duration
 	broadcast             uint64
 	position              proof.Position
 	frames                uint32
@@ -88,6 +89,7 @@ type channel struct {
 	// Both have the oldest decision first.
 	recent    []*segment
 	incidents []*list.Element
+	keyframes keyframes
 }
 
 // Channels keeps each channel's last segments, and a bounded record of those that were slow or incomplete.
@@ -116,7 +118,9 @@ func (c *Channels) Note(d *Decision) {
 		s.Lodged, s.Copied = s.Made, s.Made // It had nothing to lodge or to copy.
 	}
 	s.count()
-	if c.keep(s) && logLimit.Allow() {
+	incident := c.keep(s, d.Source)
+	c.noteSource(d, s.keyframeInterval)
+	if incident && logLimit.Allow() {
 		i := s.describe(s.Decided)
 		slog.Warn("a segment was slow or incomplete", "channel", s.channel, "position", i.Position, "outcome", i.Outcome,
 			"late_ms", i.LateMs, "wait_ms", i.WaitMs, "cause", i.Cause)
@@ -124,7 +128,7 @@ func (c *Channels) Note(d *Decision) {
 }
 
 // keep reports whether the segment is an incident.
-func (c *Channels) keep(s *segment) bool {
+func (c *Channels) keep(s *segment, source *fleet.Source) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.sweep(s.Decided)
@@ -133,6 +137,8 @@ func (c *Channels) keep(s *segment) bool {
 		ch = new(channel)
 		c.channels[s.channel] = ch
 	}
+	ch.keyframes.note(&source.Source, source.Expect.Info.Video.Units)
+	s.keyframeInterval = ch.keyframes.interval
 	var last *segment
 	for _, r := range ch.recent {
 		if r.broadcast == s.broadcast && r.position < s.position && (last == nil || r.position > last.position) {

@@ -78,6 +78,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	if err == nil {
 		peer.Trust()
 		encoder.onRefusal = func(cause error) { s.TurnAway(r, ingest.Malformed(cause)) }
+		encoder.tags.onSkip = s.Skipped(ingest.ChannelOf(r.StreamKey))
 		encoder.ChargeTo(func(bytes int) error {
 			return held.Resize(connectionBytes + bytes/ingest.PieceBytes*ingest.PieceBytes)
 		})

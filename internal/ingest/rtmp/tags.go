@@ -1,6 +1,7 @@
 package rtmp
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -50,6 +51,8 @@ type tagReader struct {
 	nowMs        int64
 	// The lowest ids so far of tracks that we can read. Enhanced RTMP only recommends that there be a track 0.
 	videoTrack, audioTrack byte
+	// onSkip is told of each message that is not carried.
+	onSkip func(stream string)
 }
 
 const (
@@ -58,7 +61,9 @@ const (
 	maxUnconfigured = 100
 )
 
-func newTagReader() tagReader { return tagReader{videoTrack: noTrack, audioTrack: noTrack} }
+func newTagReader() tagReader {
+	return tagReader{videoTrack: noTrack, audioTrack: noTrack, onSkip: func(string) {}}
+}
 
 // A tag is one track's part of a message, with the two ways to head it made one.
 type tag struct {
@@ -80,6 +85,11 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	switch kind := message.Type(msg.Type); {
 	case len(body) < 2:
 		return 0, mpegts.Frame{}, nil
+	case kind == message.TypeDataAMF0, kind == message.TypeDataAMF3:
+		if !describesStream(body) {
+			r.onSkip("timed data in RTMP (such as onCuePoint or onTextData)")
+		}
+		return 0, mpegts.Frame{}, nil
 	case kind == message.TypeAudio && body[0]>>4 == 9:
 		t, err = enhanced(body, packetAudioMultitrack)
 	case kind == message.TypeAudio:
@@ -97,8 +107,12 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	if message.Type(msg.Type) == message.TypeAudio {
 		lowest = &r.audioTrack
 	}
-	if err != nil || t.payload == nil || t.track > *lowest {
+	if err != nil || t.payload == nil {
 		return 0, mpegts.Frame{}, err
+	}
+	if t.track > *lowest {
+		r.onSkip("a further track in Enhanced RTMP")
+		return 0, mpegts.Frame{}, nil
 	}
 	// A track that we cannot read is refused at its first frame, unless another of its kind has been configured that we can.
 	if !t.readable() {
@@ -116,6 +130,13 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	}
 	frame, err := r.audio(t, msg)
 	return mpegts.AAC, frame, err
+}
+
+// describesStream reports whether a data message is one that encoders send to describe their settings. Nothing is lost with it.
+func describesStream(body []byte) bool {
+	const nameBytes = 40
+	name := body[:min(len(body), nameBytes)]
+	return bytes.Contains(name, []byte("onMetaData")) || bytes.Contains(name, []byte("RtmpSampleAccess"))
 }
 
 // number reads a big-endian number of up to four bytes.

@@ -16,7 +16,7 @@ import (
 // soundLead returns how much of the sound is being listed before the pictures of its time can have come. It is 0 if a segment cannot say so.
 func (s *Segmenter) soundLead() ticks {
 	// A stream that ends in a pause has no pictures to come.
-	if !s.flushing || !s.clock.fileEnds && s.clock.video.idle > slack || s.video.lastIDR() == nil {
+	if !s.flushing || !s.fileEnds && s.repairer.VideoIdle() > slack || s.video.lastIDR() == nil {
 		return 0
 	}
 	return s.interleaver.behind(&s.interleaver.video)
@@ -30,7 +30,7 @@ func (s *Segmenter) soundWentAhead() bool {
 // soundIsInNextFile reports whether a file ends in B-frames of about one a second. They are sent, with the sound of that moment, long before they are shown.
 func (s *Segmenter) soundIsInNextFile() bool {
 	v := &s.video
-	return s.clock.fileEnds && v.top-v.last > slack && v.step() < minLocked
+	return s.fileEnds && v.top-v.last > slack && v.step() < minLocked
 }
 
 // lastIDR returns the data of the latest IDR picture, or nil.
@@ -52,6 +52,6 @@ func (s *Segmenter) stopper(p plan, audioFrames int, end ticks) []mpegts.Frame {
 	if p.kept == 0 || p.shown < v.top || last-v.top <= validate.LongestStill-margin || last <= end+margin || s.soundLead() == 0 {
 		return nil
 	}
-	at := (max(v.top+min(v.step(), margin), end-v.step(), v.frames[len(v.frames)-1].dts+1) - s.offset).stamp()
+	at := (max(v.top+min(v.step(), margin), end-v.step(), v.frames[len(v.frames)-1].dts+1) - s.offset).Stamp()
 	return []mpegts.Frame{{PTS: at, DTS: at, Key: true, Data: v.lastIDR()}}
 }

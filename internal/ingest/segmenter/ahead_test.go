@@ -35,6 +35,7 @@ func upload(t require.TestingT, inputs []input) *viewer {
 
 func (v *viewer) upload(s *segmenter.Segmenter, inputs []input) *viewer {
 	t, from := v.t, 0
+	s.OnTally = v.books.take
 	for _, end := range files(inputs) {
 		var u segmenter.Upload
 		for _, in := range inputs[from:end] {
@@ -43,6 +44,7 @@ func (v *viewer) upload(s *segmenter.Segmenter, inputs []input) *viewer {
 		require.NoError(t, s.AddUpload(&u, 0))
 		from = end
 	}
+	v.books.requireBalanced(t)
 	return v
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ingest/repair"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -28,11 +29,9 @@ type audioFrame struct {
 	pts, duration ticks
 	format        audioFormat
 	data          []byte
-	// offset is what has been added to the sender's timestamp, and jumped says that it changes here.
-	offset ticks
-	jumped bool
-	// idle is how much video came between the frame before and this one.
-	idle ticks
+	// filler says that it is silence which the segmenter has made.
+	filler bool
+	repair.Notes
 }
 
 type audioTrack struct {
@@ -106,7 +105,7 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 	}
 	if !pes.Untimed {
 		// The timestamp belongs to the first frame that starts in this PES packet.
-		a.due = a.due.near(pes.PTS)
+		a.due = a.due.Near(pes.PTS)
 		if f, _ := readADTS(data); carried {
 			a.due -= f.duration
 		}
@@ -143,8 +142,10 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 			return errLayout
 		}
 		// A copy, or one frame would keep the whole PES packet in memory.
-		f.pts, f.data, data, a.due = a.due, bytes.Clone(data[:size]), data[size:], a.due+f.duration
-		if err := s.clockAudio(f, follows); err != nil {
+		frame := repair.Frame{Codec: mpegts.AAC, Sound: bytes.Clone(data[:size]), Length: f.duration, PTS: a.due.Stamp(), DTS: a.due.Stamp(), Untimed: follows}
+		data, a.due = data[size:], a.due+f.duration
+		s.counter.untold.Sounds++
+		if err := s.repairer.Add(frame, a.run); err != nil {
 			return err
 		}
 		follows = true
@@ -176,7 +177,7 @@ func (a *audioTrack) before(end ticks) (n int) {
 // source returns the frames in [from, to), with an offset taken off their times.
 func (a *audioTrack) source(from, to int, offset ticks) (source []mpegts.Frame) {
 	for _, f := range a.frames[min(from, to):to] {
-		source = append(source, mpegts.Frame{PTS: (f.pts - offset).stamp(), DTS: (f.pts - offset).stamp(), Data: f.data})
+		source = append(source, mpegts.Frame{PTS: (f.pts - offset).Stamp(), DTS: (f.pts - offset).Stamp(), Data: f.data})
 	}
 	return source
 }

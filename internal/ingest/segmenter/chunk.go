@@ -116,6 +116,9 @@ func (s *Segmenter) earlyEnd(pictureBegun bool) (end ticks, ok bool) {
 		return 0, false
 	}
 	end, ok = v.steadyEnd()
+	if s.expectsAudio() && s.audio.next < end-maxSoundLead {
+		return 0, false
+	}
 	return end, ok && end >= max(s.target-v.step()/2, s.start+ms) && end-s.start <= maxLength
 }
 

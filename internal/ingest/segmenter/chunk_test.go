@@ -24,22 +24,28 @@ type segment struct {
 }
 
 type prefix struct {
-	bytes      int
-	frames, ms uint32
+	bytes  int
+	frames uint32
 }
 
 // joined returns a receiver that joins chunks into segments. It checks that the end of each contradicts nothing that came before.
 func joined(t require.TestingT, each func(segment) error) func(segmenter.Chunk) error {
 	var seg segment
 	return func(c segmenter.Chunk) error {
-		if require.Equal(t, seg.Data == nil, c.Header != nil, "a header comes first, and once"); c.Header != nil {
+		// There are millions of chunks, and a call of require costs more than cutting one.
+		if (seg.Data == nil) != (c.Header != nil) {
+			require.Fail(t, "a header comes first, and once")
+		}
+		if c.Frames < seg.Frames || c.Ms < seg.DurationMs {
+			require.Failf(t, "a chunk takes something back", "%d frames and %d ms follow %d and %d", c.Frames, c.Ms, seg.Frames, seg.DurationMs)
+		}
+		if c.Header != nil {
 			seg.Header = *c.Header
 		}
 		seg.Data = append(seg.Data, c.Data...)
-		require.True(t, c.Frames >= seg.Frames && c.Ms >= seg.DurationMs, "%d frames and %d ms follow %d and %d", c.Frames, c.Ms, seg.Frames, seg.DurationMs)
 		seg.Frames, seg.DurationMs, seg.Discontinuity = c.Frames, c.Ms, c.Discontinuity
 		if !c.Last {
-			seg.prefixes = append(seg.prefixes, prefix{len(seg.Data), c.Frames, c.Ms})
+			seg.prefixes = append(seg.prefixes, prefix{len(seg.Data), c.Frames})
 			return nil
 		}
 		whole := seg
@@ -47,20 +53,42 @@ func joined(t require.TestingT, each func(segment) error) func(segmenter.Chunk) 
 		require.True(t, whole.Discontinuity || !whole.Header.Discontinuity)
 		require.Equal(t, whole.Frames > 0, whole.FrameRate > 0)
 		require.True(t, whole.NominalMs >= 1 && whole.NominalMs <= proof.MaxDurationMs, "%d ms", whole.NominalMs)
-		all := displayTimes(t, whole.Data)
-		for _, p := range whole.prefixes {
-			if n := whole.LeadIn + p.frames; p.frames > 0 {
-				times := displayTimes(t, whole.Data[:p.bytes])
-				require.True(t, int(n) <= len(times) && slices.Equal(all[:n], times[:n]), "a frame that was sure to be kept is missing, or has moved")
-			}
-		}
+		require.NoError(t, whole.checkPrefixes())
 		return each(whole)
 	}
 }
 
-func displayTimes(t require.TestingT, data []byte) (times []mpegts.Time) {
+// checkPrefixes reads a segment chunk by chunk, as a worker does. The frames that a chunk was sure to keep must be the first of the whole.
+func (seg segment) checkPrefixes() error {
+	whole, err := mpegts.Scan(seg.Data)
+	if err != nil {
+		return err
+	}
+	all := sortedTimes(whole)
+	var scanner mpegts.Scanner
+	for _, p := range seg.prefixes {
+		if p.frames == 0 {
+			continue
+		}
+		soFar, err := scanner.Extend(seg.Data[:p.bytes])
+		if err != nil {
+			return err
+		}
+		if n, times := int(seg.LeadIn+p.frames), sortedTimes(soFar); n > len(times) || !slices.Equal(all[:n], times[:n]) {
+			return errors.New("a frame that was sure to be kept is missing, or has moved")
+		}
+	}
+	return nil
+}
+
+func displayTimes(t require.TestingT, data []byte) []mpegts.Time {
 	info, err := mpegts.Scan(data)
 	require.NoError(t, err)
+	return sortedTimes(info)
+}
+
+func sortedTimes(info mpegts.Info) []mpegts.Time {
+	times := make([]mpegts.Time, 0, len(info.Video.Units))
 	for _, unit := range info.Video.Units {
 		times = append(times, unit.PTS)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,7 +32,18 @@ type film struct {
 
 func (f film) GoString() string { return f.name }
 
+// shot has a function for each film that has been asked for. It encodes the film once, for all tests.
+var shot sync.Map
+
+// shoot returns a film whose list of frames is the caller's own.
 func shoot(t *testing.T, rate int, arguments string) film {
+	once, _ := shot.LoadOrStore(fmt.Sprint(rate, " ", arguments), sync.OnceValue(func() film { return encode(t, rate, arguments) }))
+	f := once.(func() film)()
+	f.frames = slices.Clone(f.frames)
+	return f
+}
+
+func encode(t *testing.T, rate int, arguments string) film {
 	data, err := os.ReadFile(samples.Encode(t, "film.ts", fmt.Sprintf("-f lavfi -i testsrc2=s=64x64:r=%d -t %d %s", rate, filmLength/second, arguments)))
 	require.NoError(t, err)
 	info, err := mpegts.Scan(data)
@@ -40,7 +52,7 @@ func shoot(t *testing.T, rate int, arguments string) film {
 	for _, frame := range info.Video.Frames() {
 		first := info.Video.Units[0].PTS
 		pts, dts := frame.PTS.Sub(first), frame.DTS.Sub(first)
-		frame.PTS, frame.DTS, frame.Data = mpegts.Time(filmStart+pts), mpegts.Time(filmStart+dts), fmt.Appendf(slices.Clip(frame.Data), "%08d", pts/f.step)
+		frame.PTS, frame.DTS, frame.Data = mpegts.Time(filmStart+pts), mpegts.Time(filmStart+dts), slices.Clip(fmt.Appendf(slices.Clip(frame.Data), "%08d", pts/f.step))
 		f.frames = append(f.frames, input{info.Video.Codec, frame, filmStart + dts})
 	}
 	return f

@@ -64,7 +64,7 @@ func (s *Segmenter) endsSoon(now, frame ticks) bool {
 	if s.horizon == nil {
 		return false
 	}
-	last := now.near(s.horizon.Add(int64(s.clock.offset())))
+	last := now.Near(s.horizon.Add(int64(s.repairer.Offset())))
 	return last >= now && last+frame-s.start <= maxLength
 }
 
@@ -122,6 +122,9 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 		}
 		err = s.send(p, audio, Chunk{Frames: p.kept, Ms: max(1, s.msUntil(end)), Last: true, Discontinuity: s.discontinuous(now)})
 		s.broken, s.tracks = false, now
+		if err == nil {
+			s.countOut(p.shown, audio)
+		}
 	}
 	s.video.drop(p)
 	if audio > 0 && s.soundLead() > 0 {

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"fmt"
 
+	"github.com/tombola-live/tombola/internal/ingest/repair"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
@@ -27,23 +28,16 @@ type picture struct {
 	// untimed says that the timestamps belong to an earlier picture of that message.
 	untimed bool
 	damaged bool
-	// offset is what has been added to the sender's timestamps.
-	offset ticks
-	// afterHole says that frames may be missing just before it, and shaken that its timestamps may not fit theirs.
-	afterHole, shaken bool
+	// repeat says that the segmenter has made it from another.
+	repeat bool
+	repair.Notes
 	// awaits counts the B-frames that its order count, or an earlier frame's, has left room for and that have yet to come.
 	awaits int
 	// advanced says that its decoding time has been moved earlier, to make room for B-frames.
 	advanced bool
 }
 
-// orderStep is by how much the order rises from one frame to the next. H.264 counts fields.
-func (p *picture) orderStep() int64 {
-	if p.codec == mpegts.H264 {
-		return 2
-	}
-	return 1
-}
+func (p *picture) orderStep() int64 { return h26x.Codec(p.codec).OrderStep() }
 
 type framer struct {
 	// data is the start of the picture next, which may go on in another message.
@@ -141,12 +135,11 @@ func onlyZeros(data []byte) bool {
 // That is in time at the start of a broadcast. If the frame has been sent, a decoder conceals the loss.
 func (s *Segmenter) mend(codec mpegts.Codec, data []byte) (rest []byte) {
 	end := h26x.EndOfPicture(h26x.Codec(codec), data)
-	switch v, c, m := &s.video, &s.clock, &s.interleaver; {
+	switch v, m, held := &s.video, &s.interleaver, s.repairer.LastHeldPicture(); {
 	case s.framer.field != nil:
 		s.framer.field.Data = append(s.framer.field.Data, data[:end]...)
-	case len(c.video.held) > 0:
-		last := c.video.held[len(c.video.held)-1].picture
-		last.Data, c.bytes = append(last.Data, data[:end]...), c.bytes+end
+	case held != nil:
+		held.Data = append(held.Data, data[:end]...)
 	case len(s.retimer.waiting) > 0:
 		last := &s.retimer.waiting[len(s.retimer.waiting)-1]
 		last.Data = append(last.Data, data[:end]...)
@@ -178,6 +171,8 @@ func (s *Segmenter) addPicture(data []byte) (err error) {
 	}
 	if dropped || f.keyLost {
 		s.video.sequence.Drop()
+		s.counter.untold.Pictures++
+		s.drop(onePicture, Damaged)
 		return nil
 	}
 	if first := f.field; first != nil {
@@ -210,7 +205,8 @@ func (s *Segmenter) addFrame(p picture) error {
 		f.timed, f.since = p.dts, 0
 	}
 	f.since++
-	return s.clockVideo(p)
+	s.counter.untold.Pictures++
+	return s.repairer.Add(repair.Frame{Codec: p.codec, Picture: new(p.Unit), PTS: p.pts, DTS: p.dts, Untimed: p.untimed}, 0)
 }
 
 // releaseFrames passes on all that waits for more video.
@@ -228,7 +224,7 @@ func (s *Segmenter) releaseFrames() error {
 			return err
 		}
 	}
-	if err := s.judge(&s.clock.video, true); err != nil {
+	if err := s.repairer.ReleaseVideo(s.fileEnds); err != nil {
 		return err
 	}
 	return s.retimer.release(0, s.queueVideo)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // requireBothTracks demands that each segment has sound near its first picture, and that none breaks the timeline.
@@ -165,9 +164,6 @@ func TestSoundThatHasBeenLateBeforeIsAwaitedThoughItWasMutedSince(t *testing.T) 
 }
 
 func TestATracksFirstLongLatenessLosesNoFrame(t *testing.T) {
-	if knownbug.Fails(t, "sound was lost") {
-		return
-	}
 	inputs := lateFrom(encoder{step: 3000, frames: 540, gop: 60, audio: true}, mpegts.AAC, 7*second, 4*second)
 	require.Equal(t, sounds(inputs), len(cutDeclared(t, inputs, always).sounds), "sound was lost")
 }

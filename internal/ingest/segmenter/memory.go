@@ -7,8 +7,9 @@ const frameOverhead = 512
 
 // held returns the memory in the frames in hand: the growing segment and its pre-roll.
 func (s *Segmenter) held() int {
-	bytes := s.video.bytes + len(s.video.oldIDR) + s.framer.bytes() + s.clock.bytes + s.retimer.bytes() + s.interleaver.bytes
-	bytes += (len(s.video.frames) + len(s.audio.frames)) * frameOverhead
+	pictures, sounds := s.repairer.Held()
+	bytes := s.video.bytes + len(s.video.oldIDR) + s.framer.bytes() + s.repairer.HeldBytes() + s.retimer.bytes() + s.interleaver.bytes
+	bytes += (len(s.video.frames) + len(s.audio.frames) + pictures + sounds) * frameOverhead
 	for i := range s.audio.frames {
 		bytes += len(s.audio.frames[i].data)
 	}

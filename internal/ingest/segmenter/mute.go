@@ -3,16 +3,12 @@ package segmenter
 // This file puts silence where the video goes on and the audio does not, as with an encoder that sends nothing while it is muted.
 // Some players never get a track back once a segment has lacked it.
 
-// maxKept is how many frames any encoder may have kept through a mute or a pause.
-const maxKept = 8
-
 type mute struct {
 	// next is when the audio's next frame is due, and like is its last real one.
 	next ticks
 	like audioFrame
-	// filling says that the last frame was silence. dropped counts the real ones since then that came too late.
+	// filling says that the last frame was silence.
 	filling bool
-	dropped int
 	// The video that has passed runs from first, which ended the last pause of all tracks, to last.
 	first, last ticks
 	begun       bool
@@ -26,9 +22,9 @@ func (s *Segmenter) passVideo(q queued) error {
 	u.last, u.begun = q.at, true
 	var err error
 	if len(m.audio.queue) > 0 {
-		err = s.fill(min(q.at, m.audio.queue[0].at))
+		err = s.fill(min(max(q.at, s.soundBefore(&q)), m.audio.queue[0].at))
 	} else if m.audio.absent {
-		err = s.fill(min(q.at-jitter, m.video.newest-m.behind(&m.audio))) // Sound that returns may be a little later than it was.
+		err = s.fill(min(max(q.at-jitter, s.soundBefore(&q)), m.video.newest-m.behind(&m.audio))) // Sound that returns may be a little later than it was.
 	}
 	if err != nil {
 		return err
@@ -38,19 +34,13 @@ func (s *Segmenter) passVideo(q queued) error {
 
 func (s *Segmenter) passAudio(q queued) error {
 	u := &s.interleaver.mute
-	if late := u.next - q.at; u.filling && late > q.length/2 {
-		if u.dropped++; u.dropped == maxKept+1 && s.OnLate != nil {
-			s.OnLate(true)
-		}
-		return nil
-	}
 	if u.begun && apart(q.at, u.last) <= skew {
 		if err := s.fill(min(q.at, u.last+jitter)); err != nil {
 			return err
 		}
 	}
-	u.next, u.like, u.filling, u.dropped = q.at+q.length, q.sound, false, 0
-	q.sound.pts = s.now().near(q.sound.pts.stamp())
+	u.next, u.like, u.filling = q.at+q.length, q.sound, false
+	q.sound.pts = s.now().Near(q.sound.pts.Stamp())
 	return s.placeAudio(q.sound)
 }
 
@@ -66,8 +56,9 @@ func (s *Segmenter) fill(until ticks) error {
 		return nil
 	}
 	f, _ := readADTS(data)
-	for f.data = data; from+f.duration/2 <= until; from += f.duration {
-		f.pts, u.next, u.filling = s.now().near(from.stamp()), from+f.duration, true
+	for f.data, f.filler = data, true; from+f.duration/2 <= until; from += f.duration {
+		f.pts, u.next, u.filling = s.now().Near(from.Stamp()), from+f.duration, true
+		s.repairer.Silenced(u.next.Stamp())
 		if err := s.placeAudio(f); err != nil {
 			return err
 		}

@@ -29,11 +29,11 @@ type shownAt struct {
 func (s *Segmenter) passPicture(p *picture) error {
 	// Timestamps that have never differed from the decoding times may be in the wrong order for a different reason.
 	trusted := !s.retimer.active && (s.retimer.varied || p.Coding.Reorder == 0)
-	p.afterHole, p.shaken = p.afterHole && trusted, p.shaken && trusted
+	p.AfterHole, p.Shaken = p.AfterHole && trusted, p.Shaken && trusted
 	if !s.outage.cutsOff(p) {
 		return s.retimer.add(*p, s.queueVideo)
 	}
-	if s.outage.lost > maxFrames {
+	if s.drop(onePicture, KeyframeLost); s.outage.lost > maxFrames {
 		return errNoKeyframe
 	} else if s.outage.lost == 1 && s.OnDamage != nil {
 		s.OnDamage()
@@ -43,7 +43,7 @@ func (s *Segmenter) passPicture(p *picture) error {
 
 // cutsOff reports whether a hole has cut a frame off from its keyframe, so that it must be dropped.
 func (o *outage) cutsOff(p *picture) bool {
-	if o.shaken = max(o.shaken-1, 0); p.shaken {
+	if o.shaken = max(o.shaken-1, 0); p.Shaken {
 		o.shaken = maxWaiting
 	}
 	place, taken := slices.BinarySearchFunc(o.run, p.Order, func(f shownAt, order int64) int { return cmp.Compare(f.order, order) })
@@ -52,7 +52,7 @@ func (o *outage) cutsOff(p *picture) bool {
 		if o.before, o.lost = nil, 0; place < len(o.run) {
 			o.run, place = nil, 0
 		}
-	} else if p.afterHole && len(o.run) > 0 {
+	} else if p.AfterHole && len(o.run) > 0 {
 		o.before = new(o.run[len(o.run)-1])
 	}
 	if o.lost > 0 || p.Ordered && !awaited && o.before != nil && p.pts.Sub(o.before.pts) > 0 && p.Order <= o.before.order {

@@ -1,12 +1,14 @@
 package segmenter
 
+import "github.com/tombola-live/tombola/internal/ingest/repair"
+
 // B-frames are decoded before a pause that they are shown after, so the pictures in hand may announce when it ends. If the clock leaps
 // meanwhile, that time passes before the rest of their B-frames come. This file puts such pictures off until the video returns.
 
 // announced returns when the first picture is shown that is to end a pause, of those after a time. It is forever if there is none.
 func (s *Segmenter) announced(after ticks) ticks {
 	v := &s.video
-	from, first := max(after, v.last+max(slack, maxDelay*v.step())), forever
+	from, first := max(after, v.last+max(slack, repair.MaxDelay*v.step())), forever
 	if s.open != nil {
 		from = max(from, s.open.first)
 	}

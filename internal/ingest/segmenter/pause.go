@@ -1,6 +1,7 @@
 package segmenter
 
 import (
+	"github.com/tombola-live/tombola/internal/ingest/repair"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
@@ -13,9 +14,6 @@ const (
 	pauseAfter  = 600 * ms
 	pauseMargin = 250 * ms
 )
-
-// maxLate is how many frames an encoder may have kept through a pause, in its lookahead.
-const maxLate = 64
 
 // stillUntil returns the time before which no more video is expected, once the audio has reached now.
 func (s *Segmenter) stillUntil(now ticks) ticks {
@@ -65,7 +63,7 @@ func (s *Segmenter) admitLate(f *videoFrame) {
 		v.late = nil
 		return
 	}
-	if *v.late++; *v.late == maxKept+1 && s.OnLate != nil {
+	if *v.late++; *v.late == repair.KeptSounds+1 && s.OnLate != nil {
 		s.OnLate(false)
 	}
 	f.pts, f.late = max(f.pts, s.start), true

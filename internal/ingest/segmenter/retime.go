@@ -49,7 +49,7 @@ func (r *retimer) bytes() (total int) {
 }
 
 func (r *retimer) add(p picture, emit func(picture) error) error {
-	jumped := p.offset != r.last.offset || p.codec != r.last.codec
+	jumped := p.Offset != r.last.Offset || p.codec != r.last.codec
 	if jumped || p.Key && r.active && !r.faulted || len(r.waiting) >= maxWaiting {
 		if err := r.release(0, emit); err != nil {
 			return err

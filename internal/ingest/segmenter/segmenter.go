@@ -5,18 +5,20 @@ package segmenter
 import (
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest/repair"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// ticks count at 90 kHz. Unlike timestamps, they do not wrap.
-type ticks int64
+type ticks = mpegts.Ticks
 
 const (
-	ms     ticks = mpegts.TicksPerMs
-	second       = 1000 * ms
+	ms, second   = mpegts.Millisecond, mpegts.Second
+	jitter, skew = repair.Jitter, repair.Skew
+	// A pause of all tracks is a leap once it exceeds pause by two frames.
+	pause = second
 
 	length    = 2 * second
 	maxLength = (proof.MaxDurationMs - 1) * ms // A duration may be rounded up.
@@ -24,10 +26,7 @@ const (
 	slack = 500 * ms
 )
 
-func (t ticks) stamp() mpegts.Time { return mpegts.Time(0).Add(int64(t)) }
-
-// near returns the time with this timestamp that is nearest to t.
-func (t ticks) near(stamp mpegts.Time) ticks { return t + ticks(stamp.Sub(t.stamp())) }
+func apart(a, b ticks) ticks { return mpegts.Apart(a, b) }
 
 // A Segmenter cuts one stream. After an error it is of no use, except to Flush.
 type Segmenter struct {
@@ -36,25 +35,32 @@ type Segmenter struct {
 	Charge func(bytes int) error
 	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
 	OnDamage func()
-	// OnLate, if set, is called for a track that came after its time had been filled or taken, and so lost frames.
+	// OnLate, if set, is called for a track that came after its time had been filled, and so is played late.
 	OnLate func(audio bool)
+	// OnTally, if set, is called at the end of each segment, and whenever frames are dropped.
+	OnTally func(Tally)
+	// TracksOnAir, if set, says which tracks the channel's viewers are playing. It is asked only if the stream seems to lack one.
+	TracksOnAir func() (video, audio bool)
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
 	Room func() []byte
 
 	emit func(Chunk) error
 	// A frame passes these in turn, on its way to its track.
 	framer      framer
-	clock       clock
+	repairer    *repair.Repairer
 	outage      outage
 	retimer     retimer
 	interleaver interleaver
 	video       videoTrack
 	audio       audioTrack
+	counter     counter
 
 	// The segment in the making begins at start and should end near target.
 	running       bool
 	start, target ticks
-	// offset is taken off its frames' times, which gives them the sender's timestamps again.
+	// clock is the sender's clock that it follows. offset is taken off its frames' times. That gives them
+	// the sender's timestamps again, but for what repair has added since the clock began.
+	clock  int
 	offset ticks
 	// open is nil until its header has been made.
 	open *openSegment
@@ -68,6 +74,8 @@ type Segmenter struct {
 	horizon *mpegts.Time
 	// flushing says that frames are being listed without their wait for the other track.
 	flushing bool
+	// fileEnds says that more may follow them in another file.
+	fileEnds bool
 	// vouched is set while all is being listed though more may follow. It is how long the last picture is known to last.
 	vouched *ticks
 }
@@ -82,7 +90,9 @@ type tracks struct {
 
 // New returns a segmenter that calls emit with each chunk.
 func New(emit func(Chunk) error) *Segmenter {
-	return &Segmenter{emit: emit, clock: clock{video: pacer{lulledAt: -forever}, audio: pacer{audio: true}}, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
+	s := &Segmenter{emit: emit, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
+	s.repairer = repair.New(s.takeRepaired)
+	return s
 }
 
 // Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.
@@ -119,15 +129,14 @@ func (s *Segmenter) Flush() error {
 	if err := s.releaseAll(); err != nil {
 		return err
 	}
-	return s.flushTimeline()
+	if err := s.flushTimeline(); err != nil {
+		return err
+	}
+	s.dropAll(Mislaid)
+	return nil
 }
 
 func (s *Segmenter) flushTimeline() error {
-	// A moment of audio is left for the segment after an early cut. If that one's first picture
-	// breaks off, it gets no segment of its own, which would tell players that the video has gone.
-	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
-		a.frames = nil
-	}
 	if err := s.takeUp(s.audio.next - s.soundLead()); err != nil {
 		return err
 	}
@@ -169,7 +178,7 @@ func (s *Segmenter) drain() error {
 		if err := s.cutUpTo(end); err != nil {
 			return err
 		}
-		if s.video.unshown() == 0 && len(s.audio.frames) == 0 && s.clock.fileEnds {
+		if s.video.unshown() == 0 && len(s.audio.frames) == 0 && s.fileEnds {
 			break // The rest of a slow picture's time goes to the next file's segment.
 		}
 		if err := s.cut(max(end, s.start+ms), forever); err != nil {
@@ -200,7 +209,7 @@ func (s *Segmenter) end() ticks {
 // are allowed for only up to a picture a second. Slower ones are held, and a hold that is too long bunches the pictures after it.
 func (s *Segmenter) lastPictureInDoubt() bool {
 	step := s.video.step()
-	return s.vouched != nil && (step > *s.vouched+slack || step > pause && step > *s.vouched+audioWobble)
+	return s.vouched != nil && (step > *s.vouched+slack || step > pause && step > *s.vouched+repair.Wobble)
 }
 
 // begin starts a timeline at t.

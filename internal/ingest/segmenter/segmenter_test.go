@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -55,7 +56,7 @@ func sound(number int, channels byte, pts int64) input {
 }
 
 func numberOf(f mpegts.Frame) (n int) {
-	_, _ = fmt.Sscanf(string(bytes.TrimLeft(f.Data[len(f.Data)-8:], "0")), "%d", &n)
+	n, _ = strconv.Atoi(string(f.Data[len(f.Data)-8:]))
 	return n
 }
 
@@ -104,6 +105,7 @@ type viewer struct {
 	pictures, sounds []int
 	durationMs       int64
 	discontinuities  int
+	books            books
 	// last is the newest picture.
 	last     []byte
 	lastTime mpegts.Time
@@ -116,7 +118,9 @@ func (v *viewer) take(seg segment) error {
 	frames := info.Video.Frames()
 	require.True(v.t, len(frames) == 0 || frames[0].Key)
 	for i := 1; i < len(frames); i++ {
-		require.Positive(v.t, frames[i].DTS.Sub(frames[i-1].DTS))
+		if frames[i].DTS.Sub(frames[i-1].DTS) <= 0 {
+			require.Fail(v.t, "the decoding times do not rise")
+		}
 	}
 	slices.SortFunc(frames, func(a, b mpegts.Frame) int { return int(a.PTS.Sub(b.PTS)) })
 	for i, f := range frames[seg.LeadIn:][:seg.Frames] {
@@ -156,13 +160,18 @@ func cutDeclared(t require.TestingT, inputs []input, live func(i int) bool) *vie
 
 func (v *viewer) watch(s *segmenter.Segmenter, inputs []input, live func(i int) bool) *viewer {
 	t := v.t
+	s.OnTally = v.books.take
 	for i, in := range inputs {
-		require.NoError(t, s.Add(in.codec, in.Frame))
-		if live(i) {
-			require.NoError(t, s.Advance(i+1 < len(inputs) && inputs[i+1].codec != mpegts.AAC))
+		err := s.Add(in.codec, in.Frame)
+		if err == nil && live(i) {
+			err = s.Advance(i+1 < len(inputs) && inputs[i+1].codec != mpegts.AAC)
+		}
+		if err != nil {
+			require.NoError(t, err, "input %d", i)
 		}
 	}
 	require.NoError(t, s.Flush())
+	v.books.requireBalanced(t)
 	return v
 }
 
@@ -355,6 +364,7 @@ func FuzzTimestamps(f *testing.F) {
 	f.Fuzz(func(t *testing.T, script []byte) {
 		v := &viewer{t: t}
 		s := segmenter.New(joined(v.t, v.take))
+		s.OnTally = v.books.take
 		var video, audio int64
 		for i := 0; i+3 <= len(script); i += 3 {
 			step := int64(int8(script[i+1]))
@@ -376,6 +386,7 @@ func FuzzTimestamps(f *testing.F) {
 			}
 		}
 		require.NoError(t, s.Flush())
+		v.books.requireBalanced(t)
 		require.Len(t, slices.Compact(slices.Sorted(slices.Values(v.pictures))), len(v.pictures))
 	})
 }

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ingest/repair"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -58,15 +59,15 @@ func (s *Segmenter) rateInDoubt(first ticks) bool {
 	switch {
 	case !withinCap(v.declaredRate()):
 		return false
-	case first < s.start-bunched && v.last < s.start, s.expectsAudio() && s.audio.before(s.target) == 0:
+	case first < s.start-repair.Bunched && v.last < s.start, s.expectsAudio() && s.audio.before(s.target) == 0:
 		return true
-	case v.awaits() > 0 && first > v.last+1 && first-v.shown >= bunched && first != v.frames[v.keyFor(first)].pts:
+	case v.awaits() > 0 && first > v.last+1 && first-v.shown >= repair.Bunched && first != v.frames[v.keyFor(first)].pts:
 		return true // B-frames may come before its first picture, and it could not end among those.
 	}
 	var room [128]ticks
 	times := v.unshownTimes(append(room[:0], v.shown))
 	latest := (v.top - times[len(times)-2]) / ticks(v.awaits()+1)
-	return v.top-s.start < slack && latest >= bunched && latest < second/surgeRate
+	return v.top-s.start < slack && latest >= repair.Bunched && latest < second/surgeRate
 }
 
 // declaredRate is the nominal rate, or that of the frames in hand if the cap would drop some of them.
@@ -93,7 +94,7 @@ func crowding(times []ticks) ticks {
 	var ahead, span, frames ticks
 	for i := 1; i < len(times); i++ {
 		step := times[i] - times[i-1]
-		if step < bunched {
+		if step < repair.Bunched {
 			continue
 		}
 		if ahead, span, frames = ahead+period-step, span+step, frames+1; ahead <= 0 {

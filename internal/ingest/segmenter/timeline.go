@@ -30,12 +30,10 @@ func (s *Segmenter) now() ticks {
 
 func (s *Segmenter) videoFlows() bool { return s.video.begun() && s.audio.alone < videoTimeout }
 
-func apart(a, b ticks) ticks { return max(a-b, b-a) }
-
 func (s *Segmenter) addVideo(in picture) (err error) {
 	v := &s.video
-	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, idr: in.Key && in.IDR, awaits: in.awaits, data: in.Data}
-	f.pts = f.dts.near(in.pts)
+	f := videoFrame{dts: s.now().Near(in.dts), key: in.Key, idr: in.Key && in.IDR, awaits: in.awaits, counted: in.repeat, data: in.Data}
+	f.pts = f.dts.Near(in.pts)
 	// A few encoders show frames before they decode them, which only the decoding time can put right.
 	f.dts = min(f.dts, f.pts)
 
@@ -55,9 +53,9 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	}
 	s.admitLate(&f)
 	// B-frames that are shown before an earlier frame stay with it, on the old clock.
-	jumped := in.offset != v.offset && in.offset != s.offset && (in.Key || f.pts > v.top) || !v.begun() && in.offset != s.offset
-	if jumped || in.offset == s.offset {
-		v.offset = in.offset
+	jumped := in.Clock != s.clock && (!v.begun() || in.Clock != v.clock && (in.Key || f.pts > v.top))
+	if jumped || in.Clock == s.clock {
+		v.clock = in.Clock
 	}
 	switch {
 	case changed, (jumped || v.skippedTo && v.unshown() == 0) && in.Key && !v.leadsTo(&in, &f):
@@ -66,7 +64,8 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		v.order(&f)
 		err = s.endVideo(&f)
 	case s.open == nil && v.leadsFirstKey(&f) && v.inFirstGOP(&f):
-		return nil // It needs a GOP that never came.
+		s.drop(onePicture, BeforeKeyframe) // It needs a GOP that never came.
+		return nil
 	default:
 		if v.leadsFirstKey(&f) && !v.inFirstGOP(&f) {
 			f.pts = v.frames[0].pts
@@ -94,7 +93,7 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		v.order(&f) // A cut may have held a picture.
 	}
 	if jumped {
-		s.offset, s.broken = in.offset, s.broken || s.tracks != tracks{}
+		s.clock, s.offset, s.broken = in.Clock, in.Offset, s.broken || s.tracks != tracks{}
 	}
 	if in.Key {
 		v.codec, v.picture, v.coding = in.codec, in.Picture, in.Coding
@@ -156,6 +155,7 @@ func (s *Segmenter) skipTo(t ticks) error {
 // players that start without video never add it.
 func (s *Segmenter) skipVideo(at ticks) error {
 	v := &s.video
+	s.drop(onePicture, BeforeKeyframe)
 	if v.skipped++; v.skipped == 1 {
 		v.skippedFor = 0
 	} else if step := at - v.skippedAt; step > 0 && step <= pause {
@@ -168,13 +168,15 @@ func (s *Segmenter) skipVideo(at ticks) error {
 		v.bareSince = new(at)
 	}
 	switch {
-	case v.bareSince != nil && (at.near(v.bareSince.stamp()) < at-parametersTimeout || v.skipped > maxFrames):
+	case v.bareSince != nil && (at.Near(v.bareSince.Stamp()) < at-parametersTimeout || v.skipped > maxFrames):
 		return errNoParameters
 	case v.skipped > maxFrames, v.skippedFor > keyframeTimeout:
 		return errNoKeyframe
 	}
 	if a := &s.audio; s.fresh && s.open == nil && s.tracks == (tracks{}) {
+		had := sendersOwn(a.frames)
 		a.frames = slices.DeleteFunc(a.frames, func(f audioFrame) bool { return f.pts < a.next-slack/2 })
+		s.drop(Count{Sounds: had - sendersOwn(a.frames)}, BeforeKeyframe)
 		if len(a.frames) > 0 {
 			s.start, s.target = a.frames[0].pts, a.frames[0].pts+length
 		}
@@ -236,12 +238,12 @@ func (s *Segmenter) placeAudio(f audioFrame) error {
 	// Segments follow the audio's clock only while there is no video.
 	if !s.running {
 		s.begin(f.pts)
-		s.offset = f.offset
-	} else if f.jumped && f.offset != s.offset && !s.videoFlows() {
+		s.clock, s.offset = f.Clock, f.Offset
+	} else if f.Jumped && f.Clock != s.clock && !s.videoFlows() {
 		if err := s.skipTo(max(f.pts, s.start)); err != nil {
 			return err
 		}
-		s.offset = f.offset
+		s.clock, s.offset = f.Clock, f.Offset
 	}
 	n := len(a.frames)
 	if n > 0 {

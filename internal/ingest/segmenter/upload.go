@@ -129,7 +129,7 @@ func (s *Segmenter) AddUpload(u *Upload, from int) error {
 	if err := s.AddUploadSoFar(u, from); err != nil {
 		return err
 	}
-	s.clock.fileEnds, s.vouched = true, new(u.lastPicture())
-	defer func() { s.clock.fileEnds, s.vouched = false, nil }()
+	s.fileEnds, s.vouched = true, new(u.lastPicture())
+	defer func() { s.fileEnds, s.vouched = false, nil }()
 	return s.Flush()
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// maxFrames bounds a source with its pre-roll: 12.5 s at 120 frames a second.
 	maxFrames = 1500
-	// maxReorder bounds how long after its decoding a frame is shown.
-	maxReorder = 20 * second
 )
 
 type videoFrame struct {
@@ -21,6 +19,8 @@ type videoFrame struct {
 	key, idr bool
 	// late says that it is shown after its time.
 	late bool
+	// counted says that it has been in a segment, or is a copy of another.
+	counted bool
 	// awaits is as for a picture.
 	awaits int
 	data   []byte
@@ -46,8 +46,8 @@ type videoTrack struct {
 	share     segment.ShareMeter
 	// unsteady says that a frame came between others that looked complete, so that only the next can show where they end.
 	unsteady bool
-	// offset and advanced are the last frame's.
-	offset   ticks
+	// clock and advanced are the last frame's.
+	clock    int
 	advanced bool
 	// skippedTo says that all tracks have paused since then.
 	skippedTo bool
@@ -224,7 +224,7 @@ func (v *videoTrack) source(p plan, from int, offset ticks) (source []mpegts.Fra
 	for _, f := range v.frames[min(max(from, p.from), p.to):p.to] {
 		// One that leads the keyframe needs the GOP before.
 		if f.pts >= v.frames[p.from].pts {
-			source = append(source, mpegts.Frame{PTS: (f.pts - offset).stamp(), DTS: (f.dts - offset).stamp(), Key: f.key, Data: f.data})
+			source = append(source, mpegts.Frame{PTS: (f.pts - offset).Stamp(), DTS: (f.dts - offset).Stamp(), Key: f.key, Data: f.data})
 		}
 	}
 	return source

@@ -30,6 +30,15 @@ const (
 	unheardAfter = 2 * time.Second
 	// A caller that has sent no data for deafFor of that time may only have been held up, as may this process. It has until heldUpFor.
 	deafFor, heldUpFor = 500 * time.Millisecond, 4500 * time.Millisecond
+	// A caller is lost once it has sent nothing for lostAfter. What it had sent is still played out, for up to longestLatency.
+	// A longer latency would start no broadcast.
+	lostAfter, longestLatency = 5 * time.Second, ingest.IdleTimeout
+	// stopPlayOut is how long a server that stops waits for its callers' buffers.
+	stopPlayOut = 4 * time.Second
+	// pumpMargin is for pump to take the last packets.
+	pumpMargin = 300 * time.Millisecond
+
+	causeUnplayed = "SRT packets were still in the latency buffer when the gateway stopped; keep the latency under 4 s"
 )
 
 var (
@@ -49,6 +58,7 @@ func Listen(address string) (*Listener, error) {
 	g := &eavesdropper{Logger: gosrt.NewLogger(nil), rejections: make(chan rejected, 16)}
 	config := gosrt.DefaultConfig()
 	config.Logger = g
+	config.PeerIdleTimeout = lostAfter + longestLatency // The library discards its buffer then.
 	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error {
 		g.replies.socket = socket
 		return widenSocket(socket)
@@ -170,12 +180,13 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	pieces := make(chan []byte, backlog)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	peer := &caller{conn: conn, server: s, pieces: pieces, stop: stop, stopped: ctx.Done()}
+	channel := ingest.ChannelOf(r.StreamKey)
+	peer := &caller{conn: conn, server: s, channel: channel, pieces: pieces, stop: stop, stopped: ctx.Done()}
 	listener.log.peers.Store(conn.SocketId(), peer)
 	defer listener.log.peers.Delete(conn.SocketId())
 	var end error
 	go func() { end = peer.pump(); close(pieces) }()
-	channel := ingest.ChannelOf(r.StreamKey)
+	go peer.closeWhenLost(ctx)
 	go func() { stop(peer.count(ctx, s.Memory.Hold(channel))) }()
 	held := s.Memory.Hold(channel)
 	defer held.Release()
@@ -193,8 +204,9 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 }
 
 type caller struct {
-	conn   gosrt.Conn
-	server *ingest.Server
+	conn    gosrt.Conn
+	server  *ingest.Server
+	channel string
 	// pieces have left the library, and wait for the segmenter.
 	pieces chan []byte
 	stop   context.CancelCauseFunc
@@ -206,6 +218,8 @@ type caller struct {
 	unanswered atomic.Pointer[time.Time]
 	// deaf is for how long it has been seen to send data since.
 	deaf atomic.Int64
+	// heard says that a packet has come since closeWhenLost last looked.
+	heard atomic.Bool
 }
 
 // heardUs reports whether the caller has had no cause to time out. If it has, it sends the same packet as when it has finished.
@@ -234,6 +248,24 @@ func (p *caller) count(ctx context.Context, held *budget.Hold) error {
 		}
 	}
 	return nil
+}
+
+// closeWhenLost closes a connection that has fallen silent, once it has played out. It counts its own looks, so a pause of this process is no silence.
+func (p *caller) closeWhenLost(ctx context.Context) {
+	const every = 100 * time.Millisecond
+	var stats gosrt.Statistics
+	for silence := time.Duration(0); pace.Sleep(ctx, every); {
+		received := stats.Accumulated.PktRecv
+		p.conn.Stats(&stats)
+		if silence += every; p.heard.Swap(false) || stats.Accumulated.PktRecv > received {
+			silence = 0
+		}
+		if silence >= lostAfter && stats.Instantaneous.PktRecvBuf == 0 && !p.left.Load() {
+			time.Sleep(pumpMargin)
+			p.conn.Close()
+			return
+		}
+	}
 }
 
 // pump keeps the library's short queue empty, since it drops what does not fit.
@@ -270,10 +302,11 @@ type eavesdropper struct {
 // Print hears of a shutdown on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
 func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() string) {
 	const ack, ackAck, shutdown = "control:send:ACK:cif", "control:recv:ACKACK:dump", "control:recv:shutdown:dump"
+	const keepAlive = "control:recv:keepalive:dump"
 	if deaf := g.deafUntil.Load(); deaf != nil && topic == "data:recv:dump" {
 		<-*deaf
 	}
-	if topic != ack && topic != ackAck && topic != shutdown {
+	if topic != ack && topic != ackAck && topic != shutdown && topic != keepAlive {
 		g.overhear(topic, message)
 		return
 	}
@@ -282,12 +315,15 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 	case !ok:
 	case topic == ack:
 		peer.unanswered.CompareAndSwap(nil, new(time.Now()))
+	case topic == keepAlive:
+		peer.heard.Store(true)
 	case topic == ackAck:
+		peer.heard.Store(true)
 		peer.unanswered.Store(nil)
 		peer.deaf.Store(0)
 	case !peer.left.Swap(true):
 		peer.finished.Store(peer.heardUs())
-		peer.playOut()
+		peer.playOut(longestLatency)
 	}
 }
 
@@ -306,24 +342,26 @@ func (g *eavesdropper) playOut(ctx context.Context) {
 // drain lets a caller that has left come to its own end, which closes its playlist.
 func (p *caller) drain() {
 	const patience = 3 * time.Second
-	if p.playOut(); p.left.Load() {
+	if p.playOut(stopPlayOut); p.left.Load() {
 		select {
 		case <-p.stopped:
 		case <-time.After(patience):
 		}
 	}
+	var stats gosrt.Statistics
+	p.conn.Stats(&stats)
+	p.server.Troubles.Frames.Drop(p.channel, ingest.DroppedData, causeUnplayed, int(stats.Instantaneous.PktRecvBuf))
 	p.stop(ingest.ErrStopping)
 }
 
 // playOut watches the buffer and not the latency, since packets are due by the sender's clock, which drifts.
-func (p *caller) playOut() {
-	// gosrt closes a connection after 5 s of silence. The margin is for pump to take the last packets.
-	const poll, limit, margin = 20 * time.Millisecond, 4 * time.Second, 300 * time.Millisecond
+func (p *caller) playOut(limit time.Duration) {
+	const poll = 20 * time.Millisecond
 	var stats gosrt.Statistics
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(poll) {
 		if p.conn.Stats(&stats); stats.Instantaneous.PktRecvBuf == 0 && (p.left.Load() || len(p.pieces) == 0) {
 			break
 		}
 	}
-	time.Sleep(margin)
+	time.Sleep(pumpMargin)
 }

@@ -118,3 +118,11 @@ func appendNALsIf(out, frame []byte, keep func(nal) bool) []byte {
 	}
 	return out
 }
+
+// OrderStep is by how much a unit's Order rises from one frame to the next. H.264 counts fields.
+func (c Codec) OrderStep() int64 {
+	if c == H264 {
+		return 2
+	}
+	return 1
+}

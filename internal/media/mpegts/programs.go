@@ -186,7 +186,7 @@ func (r *Reader) takeTracks(s *scanner) error {
 	if !r.mapped() && uint16(r.Prefer) == r.program.number && slices.Contains(listed, r.Prefer.audio()) {
 		spare.heard = r.Prefer.audio()
 	}
-	if r.data, r.listed = s.data, s.listed; !slices.Equal(listed, spare.listed) || slices.Contains(spare.tracks, s.Video.pid) {
+	if r.data, r.listed, r.listedAs = s.data, s.listed, s.listedAs; !slices.Equal(listed, spare.listed) || slices.Contains(spare.tracks, s.Video.pid) {
 		spare.tracks, spare.listed, spare.packets = listed, listed, nil
 	}
 	if slices.Contains(spare.tracks, spare.heard) {

@@ -22,6 +22,8 @@ const (
 type Reader struct {
 	// OnFrame gets the program's first video track and first audio track that can be used. It must copy the data to keep it.
 	OnFrame func(Codec, Frame) error
+	// OnSkip, if set, gets the name of any other stream of the program, at each of its messages.
+	OnSkip func(stream string)
 	// Prefer is what was followed in the stream's last file, or 0. It is followed again if it is listed.
 	Prefer Selection
 
@@ -38,6 +40,7 @@ type Reader struct {
 	spare        spare
 	// listed has the program's streams, and data those of no known codec.
 	listed, data []uint16
+	listedAs     []Codec
 	// omitted counts the frames of video that the PMT omits, while that which it lists has had none.
 	omitted int
 	// alone says that only audio has come since the run that began at aloneSince.
@@ -219,9 +222,19 @@ func (r *Reader) route(p packet) error {
 			r.spare.heard, r.spare.packets = pid, nil
 		}
 		return r.assemble(&r.audio, p)
-	case slices.Contains(r.data, pid) && p.starts():
+	case p.starts():
+		return r.startOther(p)
+	}
+	return r.keepSpare(p)
+}
+
+// startOther takes a packet that starts a message on a stream that is not followed.
+func (r *Reader) startOther(p packet) error {
+	pid := p.pid()
+	switch r.noteSkipped(pid); {
+	case slices.Contains(r.data, pid):
 		return r.unnamed(p.payload())
-	case p.starts() && len(r.programs) == 1 && (!r.video.begun || r.spare.heard == 0) && !slices.Contains(r.listed, pid) && !slices.Contains(r.spare.tracks, pid):
+	case len(r.programs) == 1 && (!r.video.begun || r.spare.heard == 0) && !slices.Contains(r.listed, pid) && !slices.Contains(r.spare.tracks, pid):
 		return r.unlisted(p)
 	}
 	return r.keepSpare(p)

@@ -120,6 +120,8 @@ type scanner struct {
 	mapped bool
 	// otherAudio has the AAC tracks after the first, data the streams of no known codec, and listed all streams.
 	otherAudio, data, listed []uint16
+	// listedAs has the type of each stream in listed.
+	listedAs []Codec
 }
 
 func (s *scanner) packet(p packet, at int) error {

@@ -55,7 +55,7 @@ func (s *scanner) readStreams(body []byte) error {
 	var foreigners []foreignCodec
 	for body = body[4+len(descriptors):]; len(body) >= 5; body = body[min(len(body), 5+low12(body[3:])):] {
 		codec, pid, track := Codec(body[0]), low13(body[1:]), &s.Video
-		s.listed = append(s.listed, pid)
+		s.listed, s.listedAs = append(s.listed, pid), append(s.listedAs, codec)
 		switch codec {
 		case H264, HEVC:
 		case AAC:
