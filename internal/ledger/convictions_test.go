@@ -79,3 +79,25 @@ func TestAConvictionNeedsOneEngineThatWasApproved(t *testing.T) {
 	must(n.admin.RetireEngine(n.ctx, &pb.RetireEngineRequest{Id: "old"}))
 	require.Positive(t, must(n.referee.Convict(n.ctx, on("old"))).Held, "a job that was in flight at the retirement")
 }
+
+func TestARepeatedVerdictIsAnsweredWithoutACommitAndGatewaysHearOfTheConviction(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	job := proof.Job{Channel: "news", Engine: n.approve("engine")}
+	version := must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Version
+	conviction := must(n.referee.Convict(n.ctx, n.evidence(n.referee.Identity, job)))
+	heard := must(n.gateway.Sync(n.ctx, &pb.SyncRequest{Version: version})).Convictions
+	require.Len(t, heard, 1)
+	require.Equal(t, conviction.Receipt, heard[0].Receipt)
+
+	// Without a verdict, a request can succeed only if nothing is verified or committed.
+	repeated := n.evidence(n.referee.Identity, job)
+	repeated.Verdict = nil
+	require.Equal(t, conviction.Id, must(n.gateway.Convict(n.ctx, repeated)).Id)
+	job.Position++
+	another := n.evidence(n.referee.Identity, job)
+	another.Verdict = nil
+	require.Equal(t, connect.CodeInvalidArgument, code(n.gateway.Convict(n.ctx, another)), "another segment")
+	must(n.admin.Overturn(n.ctx, &pb.OverturnRequest{Id: conviction.Id}))
+	require.Equal(t, connect.CodeInvalidArgument, code(n.gateway.Convict(n.ctx, repeated)), "after the overturn")
+}
