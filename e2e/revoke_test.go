@@ -42,9 +42,9 @@ func TestRevokedGatewayIsRefusedEverywhere(t *testing.T) {
 	rules.GatewaysPerWorker = 1
 	n := startNetwork(t, cluster.Spec{Rules: rules})
 	stolen, other := n.Gateways[0], n.Gateways[1]
-	ports := map[*cluster.Node]string{other: "tombola-store/2"}
+	ports := map[*cluster.Node]string{other: transport.Family("tombola-store").Names()[0]}
 	for _, node := range n.Ledgers {
-		ports[node] = "tombola-playlist/6"
+		ports[node] = transport.Family("tombola-playlist").Names()[0]
 	}
 	var open []<-chan struct{}
 	for node, protocol := range ports {

@@ -8,8 +8,10 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -37,6 +39,10 @@ func (id *Identity) ServerTLS(network proof.Key, protocols ...string) *tls.Confi
 
 // ClientTLS talks only to a server that holds the given role.
 func (id *Identity) ClientTLS(network proof.Key, server proof.Role, protocols ...string) *tls.Config {
+	if len(protocols) > 0 {
+		// No server picks this one. It tells every server the highest version that this build knows.
+		protocols = append(slices.Clip(protocols), version.Name("tombola", version.Newest))
+	}
 	config := id.tls(network, server, protocols)
 	config.InsecureSkipVerify = true // VerifyConnection checks the key; host names and dates play no part.
 	return config

@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const protocolName = "tombola-replica/3"
+const protocol transport.Family = "tombola-replica"
 
 const (
 	// kindOpen begins a link that carries packets both ways.
@@ -59,7 +59,7 @@ type links struct {
 
 func newLinks(n *Node) *links {
 	return &links{
-		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, proof.RoleLedger, protocolName),
+		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, proof.RoleLedger, protocol.Names()...),
 		dialers: map[string]context.CancelFunc{}, open: map[string][]*transport.Conn{},
 		addresses: map[string]string{}, names: map[string]string{},
 	}
@@ -67,7 +67,7 @@ func newLinks(n *Node) *links {
 
 // Protocol takes links from the other ledger nodes.
 func (n *Node) Protocol() transport.Protocol {
-	return transport.Protocol{Name: protocolName, Limits: limits, Serve: func(_ context.Context, conn *transport.Conn) error {
+	return transport.Protocol{Family: protocol, Limits: limits, Serve: func(_ context.Context, conn *transport.Conn) error {
 		if conn.Peer().Role != proof.RoleLedger {
 			return errors.New("only a ledger node may replicate")
 		}

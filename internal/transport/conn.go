@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -41,12 +42,13 @@ const prefixBytes = 9
 
 // A Conn is one link. Any goroutine may Send; one at a time may read.
 type Conn struct {
-	tls    *tls.Conn
-	socket *socket
-	peer   identity.Peer
-	limits Limits
-	born   time.Time
-	heard  atomic.Int64
+	tls     *tls.Conn
+	socket  *socket
+	peer    identity.Peer
+	limits  Limits
+	version uint32
+	born    time.Time
+	heard   atomic.Int64
 
 	reader *bufio.Reader
 	head   []byte
@@ -71,6 +73,7 @@ type Conn struct {
 func newConn(conn *tls.Conn, limits Limits) *Conn {
 	c := &Conn{tls: conn, socket: conn.NetConn().(*socket), limits: limits, born: time.Now(), done: make(chan struct{})}
 	c.peer = identity.PeerOf(conn.ConnectionState())
+	c.version = version.Of(conn.ConnectionState().NegotiatedProtocol)
 	c.reader = bufio.NewReaderSize(listening{c}, 1024)
 	c.socket.mu.Lock() // A server that is stopping may already be writing its goodbye.
 	c.socket.corked = true
@@ -136,11 +139,17 @@ type Frame struct {
 	Head []byte
 	// PayloadBytes is how much Payload would return.
 	PayloadBytes int
+	// mayGrow says that the head may end with fields of a later version.
+	mayGrow bool
 }
 
 // Decode fills v from the frame's head.
 func (f Frame) Decode(v canon.Value) error {
-	if err := canon.Unmarshal(f.Head, v); err != nil {
+	unmarshal := canon.Unmarshal
+	if f.mayGrow {
+		unmarshal = canon.UnmarshalPrefix
+	}
+	if err := unmarshal(f.Head, v); err != nil {
 		return fmt.Errorf("frame of kind %d: %w", f.Kind, err)
 	}
 	return nil
@@ -168,7 +177,7 @@ func (c *Conn) Next() (Frame, error) {
 		return Frame{}, err
 	}
 	c.unread = int(payload)
-	return Frame{Kind: kind, Head: c.head[:head], PayloadBytes: c.unread}, nil
+	return Frame{Kind: kind, Head: c.head[:head], PayloadBytes: c.unread, mayGrow: c.version != 0}, nil
 }
 
 // Payload reads the rest of the current frame's payload into a new slice.

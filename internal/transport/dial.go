@@ -14,7 +14,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interva
 // DialContext makes the connection under a link. Only simnet replaces it.
 var DialContext = (&net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}).DialContext
 
-// Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol.
+// Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol, or the versions of one.
 func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
 	raw, err := DialContext(ctx, "tcp", address)
 	if err != nil {
@@ -34,7 +34,7 @@ func handshake(ctx context.Context, raw *socket, config *tls.Config, limits Limi
 	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("dial %s: %w", raw.RemoteAddr(), err)
+		return nil, fmt.Errorf("dial %s: %w", raw.RemoteAddr(), explainMismatch(err, raw.RemoteAddr().String(), config.NextProtos))
 	}
 	return newConn(conn, limits), nil
 }

@@ -24,10 +24,19 @@ const handshakeTimeout = 5 * time.Second
 
 // A Protocol is one use of a node's link port, chosen by its ALPN name.
 type Protocol struct {
+	// It has a Name, or one for each version of a Family.
 	Name   string
+	Family Family
 	Limits Limits
 	// Serve runs one link, which is closed when it returns. It must check the peer's role.
 	Serve func(ctx context.Context, conn *Conn) error
+}
+
+func (p Protocol) names() []string {
+	if p.Family == "" {
+		return []string{p.Name}
+	}
+	return p.Family.Names()
 }
 
 // Listen opens a port whose links can be judged by CaughtUp. TCP's urgent bytes stay in their streams. Otherwise the kernel
@@ -72,17 +81,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	config = config.Clone()
+	config.GetConfigForClient = noteOffer
 	for _, p := range protocols {
-		config.NextProtos = append(config.NextProtos, p.Name)
-		server.TLSNextProto[p.Name] = func(_ *http.Server, raw *tls.Conn, _ http.Handler) {
-			conn := newConn(raw, p.Limits)
-			defer conn.Close()
-			defer context.AfterFunc(ctx, conn.Close)()
-			err := errRevoked
-			if s.classify(conn.Peer()) != Revoked {
-				err = p.Serve(ctx, conn)
+		for _, name := range p.names() {
+			config.NextProtos = append(config.NextProtos, name)
+			server.TLSNextProto[name] = func(_ *http.Server, raw *tls.Conn, _ http.Handler) {
+				err := s.serveLink(ctx, p, newConn(raw, p.Limits))
+				slog.Debug("link ended", "protocol", name, "remote", raw.RemoteAddr(), "error", err)
 			}
-			slog.Debug("link ended", "protocol", p.Name, "remote", raw.RemoteAddr(), "error", err)
 		}
 	}
 	config.NextProtos = append(config.NextProtos, CallProtocol, "h2", "http/1.1")
@@ -105,6 +111,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 		return err
 	}
 	return nil
+}
+
+func (s *Server) serveLink(ctx context.Context, p Protocol, conn *Conn) error {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	if s.classify(conn.Peer()) == Revoked {
+		return errRevoked
+	}
+	return p.Serve(ctx, conn)
 }
 
 // A tlsListener is a listener that yields only connections whose handshake is done.
@@ -188,7 +203,7 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 	if protocol := conn.ConnectionState().NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
 		served = connlimit.CountHeads(conn)
 	}
-	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(conn.ConnectionState()), origin: origin})
+	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(conn.ConnectionState()), origin: origin, knows: raw.peerKnows})
 	if !l.announce(arrival{conn: served}) {
 		_ = raw.Close()
 		l.server.leave(served)

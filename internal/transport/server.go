@@ -73,6 +73,7 @@ type peerConn struct {
 	socket net.Conn
 	peer   identity.Peer
 	origin string
+	knows  uint32
 
 	// The server's lock guards these.
 	trust Trust

@@ -47,6 +47,8 @@ type socket struct {
 	peeked []byte
 	// greeting is set during the handshake of a link that was accepted.
 	greeting bool
+	// peerKnows is the highest version that it offered in that.
+	peerKnows uint32
 
 	// lanes is set once all have joined, and widened once writes are to use them. They have been given spread bytes,
 	// and are read from the offset lanesFrom, unless that is 0.

@@ -47,8 +47,20 @@ func Unmarshal(data []byte, v Value) error {
 	return nil
 }
 
+// UnmarshalPrefix is Unmarshal for a message that may end with fields which v does not know. It is never for a signed statement.
+func UnmarshalPrefix(data []byte, v Value) error {
+	c := Codec{buf: data, decoding: true}
+	if v.Fields(&c); c.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
 // Decoding reports whether the fields are being filled in.
 func (c *Codec) Decoding() bool { return c.decoding }
+
+// More reports whether a field that a later version added at the end of a message is there. It always is when encoding.
+func (c *Codec) More() bool { return !c.decoding || len(c.buf) > 0 }
 
 // Require makes decoding fail unless ok holds.
 func (c *Codec) Require(ok bool) {

@@ -147,7 +147,7 @@ func (l *link) read() error {
 
 func (l *link) readAnswer() error {
 	frame, err := l.conn.Next()
-	if err != nil || frame.Kind == kindHeartbeat {
+	if err != nil || frame.Kind != kindYes && frame.Kind != kindNo {
 		return err
 	}
 	a := answer{from: l.greeting}

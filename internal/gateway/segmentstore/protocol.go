@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-store/3"
+	protocol transport.Family = "tombola-store"
 	// maxBlobs is a whole ladder and its proof.
 	maxBlobs = proof.MaxRenditions + 1
 )

@@ -85,7 +85,7 @@ type Store struct {
 // New makes a store. It talks to other gateways once Run and SetPeers have been called.
 func New(cfg Config) *Store {
 	s := &Store{
-		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
+		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
 		cache: cache{limit: cfg.LimitBytes, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
 	}
 	s.life, s.end = context.WithCancel(context.Background())

@@ -220,7 +220,7 @@ func TestOnlyGatewaysMayAsk(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		f := newFleet(t, 1)
 		for _, id := range []*identity.Identity{identity.New(), identity.Issue(f.network, proof.RoleReferee, "referee")} {
-			conn, err := transport.Dial(t.Context(), f.nodes["g0"].peer.Address, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocolName), limits)
+			conn, err := transport.Dial(t.Context(), f.nodes["g0"].peer.Address, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocol.Names()...), limits)
 			require.NoError(t, err)
 			_, err = conn.Next()
 			require.Error(t, err)
@@ -235,7 +235,7 @@ func TestAPeerThatFreezesInMidCopyKeepsNoRoom(t *testing.T) {
 		n, id := f.nodes["g0"], identity.Issue(f.network, proof.RoleGateway, "frozen")
 		raw, err := transport.DialContext(t.Context(), "tcp", n.peer.Address)
 		require.NoError(t, err)
-		conn := tls.Client(raw, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocolName))
+		conn := tls.Client(raw, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocol.Names()...))
 		defer conn.Close()
 		const size = 1 << 20
 		head := canon.Marshal(&copyRequest{channel: "news", blobs: []blobHead{{bytes: size}}})

@@ -19,7 +19,7 @@ const (
 
 // Protocol answers other gateways on the link port.
 func (s *Store) Protocol() transport.Protocol {
-	return transport.Protocol{Name: protocolName, Limits: limits, Serve: s.serve}
+	return transport.Protocol{Family: protocol, Limits: limits, Serve: s.serve}
 }
 
 func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
@@ -57,7 +57,7 @@ func (s *Store) respond(conn *transport.Conn, peer string, frame transport.Frame
 		}
 		return s.reply(conn, ok)
 	}
-	return fmt.Errorf("unknown request of kind %d", frame.Kind)
+	return s.reply(conn, false) // A request of a later version.
 }
 
 func (s *Store) reply(conn *transport.Conn, ok bool, payload ...[]byte) error {

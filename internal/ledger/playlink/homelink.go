@@ -50,7 +50,7 @@ type fetchResult struct {
 func startHomeLink(ctx context.Context, running *sync.WaitGroup, c *Client, g Gateway) *homeLink {
 	l := &homeLink{Gateway: g, node: rendezvous.NodeOf(g.Name), waiting: map[uint64]waitingFetch{}, behind: make([]time.Duration, c.Groups())}
 	ctx, l.stop = context.WithCancel(ctx)
-	config := c.id.ClientTLS(c.network.Key, proof.RoleGateway, homeProtocolName)
+	config := c.id.ClientTLS(c.network.Key, proof.RoleGateway, homeProtocol.Names()...)
 	running.Go(func() {
 		for again := true; again; again = pace.Sleep(ctx, redialDelay) {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)

@@ -231,7 +231,7 @@ func TestOnlyAGatewayMayFetch(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)
 		home := c.gatewaysWithHomes(1)[0]
-		conn, err := transport.Dial(t.Context(), home.port.address, identity.New().ClientTLS(c.network.Key, proof.RoleGateway, homeProtocolName), clientLimits)
+		conn, err := transport.Dial(t.Context(), home.port.address, identity.New().ClientTLS(c.network.Key, proof.RoleGateway, homeProtocol.Names()...), clientLimits)
 		require.NoError(t, err)
 		defer conn.Close()
 		_, err = conn.Next()

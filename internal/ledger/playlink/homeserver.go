@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	homeProtocolName = "tombola-playlist-home/1"
+	homeProtocol transport.Family = "tombola-playlist-home"
 	// maxFetches bounds those that wait on one link.
 	maxFetches = 1 << 14
 	// A home that owes an answer sends a sign of life once it has sent nothing for reassureAfter, at its next tick.
@@ -139,7 +139,7 @@ func (gs *guests) add(g *guest) func() {
 
 // Protocol answers other gateways' fetches, whether or not this one takes itself for a home.
 func (h *Homes) Protocol() transport.Protocol {
-	return transport.Protocol{Name: homeProtocolName, Limits: serverLimits, Serve: h.serve}
+	return transport.Protocol{Family: homeProtocol, Limits: serverLimits, Serve: h.serve}
 }
 
 func (h *Homes) serve(ctx context.Context, conn *transport.Conn) error {

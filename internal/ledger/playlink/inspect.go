@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	inspectProtocolName = "tombola-playlist-inspect/1"
-	inspectTimeout      = 5 * time.Second
+	inspectProtocol transport.Family = "tombola-playlist-inspect"
+	inspectTimeout                   = 5 * time.Second
 )
 
 // The one frame of the inspection protocol, which the node sends unasked.
@@ -53,7 +53,7 @@ func (s *Server) Describe(channel string) (playlist.Summary, playlist.History, e
 
 // InspectProtocol gives the result of Inspect to the holder of an admin key.
 func (s *Server) InspectProtocol() transport.Protocol {
-	return transport.Protocol{Name: inspectProtocolName, Serve: func(_ context.Context, conn *transport.Conn) error {
+	return transport.Protocol{Family: inspectProtocol, Serve: func(_ context.Context, conn *transport.Conn) error {
 		if conn.Peer().Role != proof.RoleAdmin {
 			return errors.New("only an admin may inspect the playlists")
 		}
@@ -88,7 +88,7 @@ func Inspect(ctx context.Context, network *identity.Network, admin *identity.Ide
 func inspectAt(ctx context.Context, address string, network *identity.Network, admin *identity.Identity) (summaries, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	conn, err := transport.Dial(ctx, address, admin.ClientTLS(network.Key, proof.RoleLedger, inspectProtocolName), transport.Limits{Head: 256 << 20})
+	conn, err := transport.Dial(ctx, address, admin.ClientTLS(network.Key, proof.RoleLedger, inspectProtocol.Names()...), transport.Limits{Head: 256 << 20})
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	}
 	l := new(link)
 	c.links[address] = l
-	config := c.id.ClientTLS(c.network.Key, proof.RoleLedger, protocolName)
+	config := c.id.ClientTLS(c.network.Key, proof.RoleLedger, protocol.Names()...)
 	running.Go(func() {
 		for again := true; again; again = slices.Contains(c.network.Nodes(), address) && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
@@ -126,18 +126,28 @@ type receiver struct {
 }
 
 func (r *receiver) handle(frame transport.Frame) error {
-	if frame.Kind == kindHeartbeat {
+	switch frame.Kind {
+	case kindHeartbeat:
 		return r.heartbeat(frame)
+	case kindWanted:
+		return r.wanted(frame)
+	case kindResult, kindCurrent, kindRetry, kindChange:
+		return r.answer(frame)
 	}
-	if frame.Kind == kindWanted {
-		var at place
-		err := frame.Decode(&at)
-		// A release must go by the link that carries the commands, or it could arrive after a later one.
-		if g := r.client.group(at.channel); err == nil && g.follows(r.pulser) {
-			g.letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
-		}
-		return err
+	return nil
+}
+
+func (r *receiver) wanted(frame transport.Frame) error {
+	var at place
+	err := frame.Decode(&at)
+	// A release must go by the link that carries the commands, or it could arrive after a later one.
+	if g := r.client.group(at.channel); err == nil && g.follows(r.pulser) {
+		g.letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
 	}
+	return err
+}
+
+func (r *receiver) answer(frame transport.Frame) error {
 	var answer ref
 	if err := frame.Decode(&answer); err != nil {
 		return err
@@ -165,8 +175,6 @@ func (r *receiver) handle(frame transport.Frame) error {
 			return fmt.Errorf("a playlist's change: %w", err)
 		}
 		return g.changed(answer.ID, change)
-	default:
-		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
 	}
 	return nil
 }

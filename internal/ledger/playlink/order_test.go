@@ -191,7 +191,7 @@ func TestRolesAndBadInput(t *testing.T) {
 		require.True(t, a.list(source("c", 1, 0), time.Now()))
 
 		for _, id := range []*identity.Identity{identity.New(), identity.Issue(c.signer, proof.RoleReferee, "referee")} {
-			conn, err := transport.Dial(t.Context(), c.hosts[0].Address, id.ClientTLS(c.network.Key, proof.RoleLedger, protocolName), clientLimits)
+			conn, err := transport.Dial(t.Context(), c.hosts[0].Address, id.ClientTLS(c.network.Key, proof.RoleLedger, protocol.Names()...), clientLimits)
 			require.NoError(t, err)
 			_, err = conn.Next()
 			require.Error(t, err, "only gateways get beats")

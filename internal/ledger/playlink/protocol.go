@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-playlist/6"
+	protocol transport.Family = "tombola-playlist"
 	// heartbeatInterval is how often a node reports on each link, if nothing changes sooner.
 	heartbeatInterval = 100 * time.Millisecond
 	// maxWatches bounds the channels that one gateway follows in one group.

@@ -115,7 +115,7 @@ func (s *Server) Forget(channel string, below uint64) (gone bool) {
 
 // Protocol serves gateways' links.
 func (s *Server) Protocol() transport.Protocol {
-	return transport.Protocol{Name: protocolName, Limits: serverLimits, Serve: s.serve}
+	return transport.Protocol{Family: protocol, Limits: serverLimits, Serve: s.serve}
 }
 
 // Run proposes for the groups that the node leads, and sends heartbeats, until ctx ends.
@@ -288,8 +288,6 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return g.watch(conn, &r)
 		}
 		g.unwatch(conn, r.Channel)
-	default:
-		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
 	}
 	return nil
 }
