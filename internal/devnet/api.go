@@ -12,7 +12,7 @@ type ManifestAPI struct {
 	Token string `json:"token"`
 }
 
-func openAPI(c *cluster.Cluster) (*api.Server, ManifestAPI, error) {
+func openAPI(c *cluster.Cluster, address string) (*api.Server, ManifestAPI, error) {
 	const tokenName = "dev"
 	admin, err := identity.Load(c.AdminKey())
 	if err != nil {
@@ -28,7 +28,7 @@ func openAPI(c *cluster.Cluster) (*api.Server, ManifestAPI, error) {
 	if err != nil {
 		return nil, ManifestAPI{}, err
 	}
-	server, err := api.Open(api.Config{Network: c.Network, Admin: admin, Tokens: tokens, AccountKey: c.AccountKey, Listen: "127.0.0.1:0"})
+	server, err := api.Open(api.Config{Network: c.Network, Admin: admin, Tokens: tokens, AccountKey: c.AccountKey, Listen: address})
 	if err != nil {
 		return nil, ManifestAPI{}, err
 	}

@@ -4,17 +4,23 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // testCard is tall enough for the whole ladder, and so plain and slow that two cores can transcode it twice over.
@@ -24,13 +30,14 @@ const testCard = `-nostdin -v error -re -f lavfi -i testsrc=s=1280x720:r=10 -f l
 
 func demoLog(c *cluster.Cluster) string { return filepath.Join(string(c.Folder), "demo.log") }
 
-// broadcast keeps the demo channel on air until ctx ends.
+// broadcast keeps the demo channel on air until ctx ends. It does not back off, so that the demo is back as soon as it is resumed or funded.
 func broadcast(ctx context.Context, c *cluster.Cluster, account *cluster.Account) {
-	for pause := 2 * time.Second; ; pause = min(2*pause, time.Minute) {
+	warn := rate.Sometimes{Interval: time.Minute}
+	for {
 		if err := publish(ctx, c, account); err != nil {
-			slog.Warn("the demo went off air", "error", err, "log", demoLog(c))
+			warn.Do(func() { slog.Warn("the demo went off air", "error", err, "log", demoLog(c)) })
 		}
-		if !pace.Sleep(ctx, pause) {
+		if !pace.Sleep(ctx, 2*time.Second) {
 			return
 		}
 	}
@@ -77,18 +84,24 @@ func publish(ctx context.Context, c *cluster.Cluster, account *cluster.Account) 
 	}
 }
 
-// onAir waits until a player would find the demo.
-func onAir(ctx context.Context, c *cluster.Cluster) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.Gateways[0].PlaylistURL(demoChannel), nil)
+// describeDemo returns the zero summary if the demo has never been on air.
+func describeDemo(ctx context.Context, c *cluster.Cluster) (demo playlist.Summary, err error) {
+	admin, err := identity.Load(c.AdminKey())
 	if err != nil {
-		return err
+		return demo, err
 	}
+	all, err := playlink.Inspect(ctx, c.Network, admin)
+	if i := slices.IndexFunc(all, func(s playlist.Summary) bool { return s.Channel == demoChannel }); i >= 0 {
+		demo = all[i]
+	}
+	return demo, err
+}
+
+// onAir waits until the demo's playlist has video, and none from before this position. The last run's bytes went with its gateways.
+func onAir(ctx context.Context, c *cluster.Cluster, from proof.Position) error {
 	for {
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			response.Body.Close()
-			if response.StatusCode == http.StatusOK {
-				return nil
-			}
+		if demo, err := describeDemo(ctx, c); err == nil && demo.First >= from && uint64(demo.Next-demo.First) > uint64(demo.Gaps) {
+			return nil
 		}
 		if !pace.Sleep(ctx, 200*time.Millisecond) {
 			return fmt.Errorf("the demo did not come on air; see %s, or pass --no-demo", demoLog(c))

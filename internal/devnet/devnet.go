@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -87,7 +88,8 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := leaveOutRevoked(starting, c); err != nil {
 		return err
 	}
-	if err := outwait(starting, c, o.Tell); err != nil {
+	lastRun, err := describeDemo(starting, c)
+	if err != nil {
 		return err
 	}
 	if err := cluster.Start(starting, c.Gateways...); err != nil {
@@ -98,11 +100,12 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	}
 	if o.Demo {
 		background.Go(func() { broadcast(ctx, c, account) })
-		if err := onAir(starting, c); err != nil {
+		if err := onAir(starting, c, lastRun.Next); err != nil {
 			return err
 		}
 	}
-	server, access, err := openAPI(c)
+	consoleAddress, apiAddress := ownAddresses(c, o)
+	server, access, err := openAPI(c, apiAddress)
 	if err != nil {
 		return err
 	}
@@ -110,7 +113,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := writeManifest(manifest, c, access); err != nil {
 		return err
 	}
-	view, err := openConsole(c)
+	view, err := openConsole(c, consoleAddress)
 	if err != nil {
 		return err
 	}
@@ -120,12 +123,23 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	return nil
 }
 
-func openConsole(c *cluster.Cluster) (*console.Console, error) {
+// ownAddresses returns where the console and the API listen. With --port they follow the nodes, and otherwise any free port will do.
+func ownAddresses(c *cluster.Cluster, o Options) (console, api string) {
+	const host = "127.0.0.1:"
+	if o.FirstPort == 0 {
+		return host + "0", host + "0"
+	}
+	last := c.Workers[len(c.Workers)-1]
+	next := last.Port + last.Role.Ports()
+	return host + strconv.Itoa(next), host + strconv.Itoa(next+1)
+}
+
+func openConsole(c *cluster.Cluster, address string) (*console.Console, error) {
 	admin, err := identity.Load(c.AdminKey())
 	if err != nil {
 		return nil, err
 	}
-	return console.Open(console.Config{Network: c.Network, Admin: admin, Listen: "127.0.0.1:0"})
+	return console.Open(console.Config{Network: c.Network, Admin: admin, Listen: address})
 }
 
 func lock(dir string) (unlock func(), err error) {

@@ -24,7 +24,7 @@
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,
  *   last_minute: Figures, points: Point[], step_seconds: number}} Overview
  * @typedef {Record<string, any>} Row
- * @typedef {{rows: Row[], page: number, pages: number, matches: number}} Page
+ * @typedef {{rows: Row[], page: number, pages: number, matches: number, sort: string}} Page
  */
 
 const header = "Tombola-Console";

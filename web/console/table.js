@@ -10,7 +10,7 @@ import { tables } from "./tables.js";
 
 const search = /** @type {HTMLInputElement} */ (element("search"));
 /** @type {Page} */
-let shown = { rows: [], page: 1, pages: 1, matches: 0 };
+let shown = { rows: [], page: 1, pages: 1, matches: 0, sort: "" };
 
 /** @returns {Place} */
 export function place() {
@@ -80,6 +80,8 @@ function showRows(rows) {
 /** @type {(at: Place, page: Page, o: Overview) => void} */
 export function showTable(at, page, o) {
   shown = page;
+  // A channel's page leads back to the search, order and page from which it was opened.
+  element("back").setAttribute("href", address(at.table === "channels" ? at : { table: "channels" }));
   const { columns, search: hint } = tables[at.table];
   search.placeholder = `Search by ${hint}`;
   if (search.value !== place().q) search.value = place().q;
@@ -89,7 +91,7 @@ export function showTable(at, page, o) {
   );
   patch(
     element("head"),
-    columns.map((column) => heading(column, at)),
+    columns.map((column) => heading(column, { ...at, sort: page.sort })),
   );
   const rows = page.rows.map((row) =>
     html(

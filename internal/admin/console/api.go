@@ -97,12 +97,7 @@ func (c *Console) serveTable(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	number, _ := strconv.Atoi(r.FormValue("page")) // Anything else is the first page.
-	p, err := t.page(s, query{search: r.FormValue("q"), in: r.FormValue("in"), sort: r.FormValue("sort"), page: number})
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	reply(w, p)
+	reply(w, t.page(s, query{search: r.FormValue("q"), in: r.FormValue("in"), sort: r.FormValue("sort"), page: number}))
 }
 
 // latest returns the summary, which nobody changes, or answers why there is none.

@@ -111,9 +111,9 @@ func TestTablesAreSearchedSortedAndPaged(t *testing.T) {
 		require.NoError(t, json.Unmarshal(get("tables/"+path).Body.Bytes(), &p), path)
 		require.Equal(t, want, fmt.Sprintf("page %d of %d, %d matches, %d rows: %s", p.Page, p.Pages, p.Matches, len(rows), rows[0].Name), path)
 	}
-	require.JSONEq(t, `{"rows": [], "page": 1, "pages": 1, "matches": 0}`, get("tables/channels?q=none").Body.String())
+	require.JSONEq(t, `{"rows": [], "page": 1, "pages": 1, "matches": 0, "sort": ""}`, get("tables/channels?q=none").Body.String())
 	require.Equal(t, "ch-0", s.Channels[0].Name, "sorting must leave the shared summary alone")
-	require.Equal(t, http.StatusBadRequest, get("tables/channels?sort=colour").Code)
+	require.Equal(t, get("tables/channels").Body, get("tables/channels?sort=colour").Body)
 	require.Equal(t, http.StatusBadRequest, get("overview?span=0").Code)
 	require.Equal(t, http.StatusNotFound, get("tables/secrets").Code)
 }

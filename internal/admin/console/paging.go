@@ -2,7 +2,6 @@ package console
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -27,10 +26,12 @@ type page struct {
 	Page    int `json:"page"`
 	Pages   int `json:"pages"`
 	Matches int `json:"matches"`
+	// Sort is the query's, or empty if that names no column. A link may be mistyped, or from another release.
+	Sort string `json:"sort"`
 }
 
 type table interface {
-	page(*status.Summary, query) (page, error)
+	page(*status.Summary, query) page
 	count(*status.Summary) (rows, troubled int)
 }
 
@@ -60,7 +61,7 @@ func (l list[T]) count(s *status.Summary) (rows, troubled int) {
 	return len(l.rows(s)), troubled
 }
 
-func (l list[T]) page(s *status.Summary, q query) (page, error) {
+func (l list[T]) page(s *status.Summary, q query) page {
 	rows, matches := []T{}, matcher(q.search)
 	for _, row := range l.rows(s) {
 		for column, name := range l.names {
@@ -70,11 +71,10 @@ func (l list[T]) page(s *status.Summary, q query) (page, error) {
 			}
 		}
 	}
-	if column, descending := strings.CutPrefix(q.sort, "-"); column != "" {
-		compare, ok := l.columns[column]
-		if !ok {
-			return page{}, fmt.Errorf("this table cannot be sorted by %q", column)
-		}
+	column, descending := strings.CutPrefix(q.sort, "-")
+	if compare := l.columns[column]; compare == nil {
+		q.sort = ""
+	} else {
 		slices.SortStableFunc(rows, func(a, b T) int {
 			if descending {
 				return compare(b, a)
@@ -84,7 +84,7 @@ func (l list[T]) page(s *status.Summary, q query) (page, error) {
 	}
 	pages := max(1, (len(rows)+pageRows-1)/pageRows)
 	number := min(max(q.page, 1), pages)
-	return page{rows[(number-1)*pageRows : min(number*pageRows, len(rows))], number, pages, len(rows)}, nil
+	return page{rows[(number-1)*pageRows : min(number*pageRows, len(rows))], number, pages, len(rows), q.sort}
 }
 
 // matcher relies on names being lower-case.

@@ -3,12 +3,16 @@ package config
 import (
 	"fmt"
 	"reflect"
+	"regexp"
 	"strings"
 
 	"go.yaml.in/yaml/v4"
 )
 
 const prefix = "TOMBOLA"
+
+// serviceLink matches what Kubernetes tells every pod of a service. One named tombola-gateway gives TOMBOLA_GATEWAY_SERVICE_HOST.
+var serviceLink = regexp.MustCompile(`^\w+_(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=|PORT=(tcp|udp|sctp)://)`)
 
 // override applies TOMBOLA_<SECTION>_<KEY>. A variable that names a section but none of its keys is an error.
 func override(file reflect.Value, environment []string) error {
@@ -18,6 +22,7 @@ func override(file reflect.Value, environment []string) error {
 		name, value, _ := strings.Cut(variable, "=")
 		field, ok := settings[name]
 		switch {
+		case !ok && serviceLink.MatchString(variable):
 		case !ok:
 			for section := range fields(file) {
 				if strings.HasPrefix(name, prefix+"_"+strings.ToUpper(section)+"_") {
