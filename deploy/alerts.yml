@@ -105,6 +105,16 @@ groups:
         expr: sum(increase(tombola_ingest_refusals_total{cause="no-funds"}[5m])) > 0
         labels: {severity: ticket}
         annotations: {summary: "A broadcaster was refused for lack of funds. `tombola status` lists it first."}
+      - alert: TombolaFundEmpty
+        expr: max(tombola_ledger_fund_owed - tombola_ledger_fund_unapproved) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The network's fund is empty, and owes refunds. Fill it with `tombola fund add`."}
+      - alert: TombolaRefundsAwaitApproval
+        expr: max(tombola_ledger_fund_unapproved) > 0
+        for: 24h
+        labels: {severity: ticket}
+        annotations: {summary: "Refunds have waited a day for approval. `tombola fund show` lists the accounts."}
       - alert: TombolaTooMuchRerun
         expr: sum(rate(tombola_gateway_runs_total[10m])) > 1.3 * sum(rate(tombola_gateway_runs_total{purpose="first"}[10m]))
         for: 15m

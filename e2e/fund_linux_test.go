@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
@@ -70,9 +74,82 @@ func TestAGapInAnOutageIsOwedByAnEmptyFundAndRepaidOnceItIsFilled(t *testing.T) 
 	require.Positive(t, account.Paid, "its workers are paid")
 	require.Equal(t, []uint64{account.Paid, 0, 0}, []uint64{account.Owed, account.Unapproved, account.Repaid})
 
-	require.NoError(t, n.FillFund(bounded(t), plenty))
-	account = n.accountNamed("unlucky")
-	require.EqualValues(t, plenty, account.Deposit+account.Escrow)
-	require.Zero(t, account.Owed)
+	require.Contains(t, fmt.Sprint(n.status().Alerts), "The network's fund is empty")
+	require.Regexp(t, fmt.Sprintf(`\nunlucky +%d +0 `, account.Owed), n.tombola("fund", "show").ok())
+
+	for range 2 {
+		n.tombola("fund", "add", "--amount", fmt.Sprint(plenty), "--id", "invoice-1").ok()
+	}
+	var shown manage.Account
+	n.tombola("account", "show", "unlucky", "--json").into(&shown)
+	require.Equal(t, []uint64{plenty, account.Paid, 0}, []uint64{shown.Deposit + shown.Escrow, shown.Repaid, shown.Owed})
+	require.Equal(t, plenty-account.Paid, n.inspect().Fund.Balance)
+	require.NotContains(t, fmt.Sprint(n.status().Alerts), "fund is empty")
+}
+
+func TestARefundBeyondTheLimitsWaitsForStaff(t *testing.T) {
+	t.Parallel()
+	n, engine := startWithSureWins(t)
+	staff := n.serveAPI()
+	staff.call(200, `POST /v1/fund/add {"id": "invoice-1", "amount": 9000}`)
+	staff.call(200, `PATCH /v1/fund/limits {"allowance": 100}`)
+	staff.call(422, `PATCH /v1/fund/limits {}`)
+	n.tombola("fund", "limit", "--share-percent", "101").fails(1, "from 0 to 100")
+	n.loseToAnOutage(engine, n.broadcaster("unlucky", n.Gateways[0]))
+	n.prizesOf("unlucky")
+
+	customer := staff.withToken(`{"name": "customer", "scopes": ["read"], "account": "unlucky"}`)
+	customer.call(403, "GET /v1/fund")
+	account := customer.call(200, "GET /v1/accounts/unlucky")
+	waiting := account["paid"].(float64) - 100
+	require.Subset(t, account, object{"repaid": 100.0, "owed": waiting, "unapproved": waiting})
+	customer.call(403, `POST /v1/accounts/unlucky/refunds {"id": "mine", "approve": 1}`)
+
+	staff.call(409, `POST /v1/accounts/unlucky/refunds {"id": "review-1", "approve": 1000000}`)
+	staff.call(200, `POST /v1/accounts/unlucky/refunds {"id": "review-1", "approve": 30}`)
+	n.tombola("fund", "approve", "unlucky", "--amount", "20", "--id", "review-2").ok()
+	n.tombola("fund", "deny", "unlucky", "--amount", fmt.Sprint(waiting-50), "--id", "review-3").ok()
+	require.Regexp(t, `Trusted +true`, n.tombola("fund", "trust", "unlucky").ok())
+	n.tombola("fund", "withdraw", "--amount", "8851", "--id", "back").fails(1, "the fund has 8850")
+	require.Subset(t, staff.call(200, "GET /v1/fund"), object{"balance": 8850.0, "repaid": 150.0, "owed": 0.0, "denied": waiting - 50})
 	n.inspect()
+}
+
+// A gateway blames no sender in its first seconds, or just after any trouble, so each is tried until it is charged.
+func TestAGapThatItsSenderMadeIsCharged(t *testing.T) {
+	t.Parallel()
+	for name, waste := range map[string]func(*broadcaster, *hold){
+		"it is sent too late": func(b *broadcaster, held *hold) {
+			defer held.open()
+			s := b.next()
+			_, _ = b.sender.Send(t.Context(), &s.Source, s.data, time.Now().Add(-3*time.Second)) // The gap shows in the bill.
+		},
+		"its broadcast is ended": func(b *broadcaster, held *hold) {
+			var push sync.WaitGroup
+			push.Go(func() { b.push(b.next()) })
+			<-held.reached
+			b.n.tombola("channel", "end", b.channel).ok()
+			held.open()
+			push.Wait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, engine := startWithSureWins(t)
+			g, tries := n.Gateways[0], 0
+			eventually(t, "a charge", func() bool {
+				tries++
+				b := n.broadcaster(fmt.Sprint("careless", tries), g)
+				before := n.metric(g, `billed_total{charge="charged"}`)
+				waste(b, engine.hold(b.channel))
+				return n.listsNothing(b.channel) && n.metric(g, `billed_total{charge="charged"}`) > before
+			})
+		})
+	}
+}
+
+func (n *network) listsNothing(channel string) bool {
+	listed, err := n.Admin.ListChannels(bounded(n.t), &tombolav1.ListChannelsRequest{Name: channel, Usage: true})
+	require.NoError(n.t, err)
+	return len(listed.Activities[0].Usage) == 0
 }

@@ -37,6 +37,7 @@ type commands struct {
 	Gateway gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
 	Referee refereeCommand  `cmd:"" group:"Running a network" help:"Run a referee."`
 
+	Fund       fundCommands       `cmd:"" group:"Running a network" help:"Fill or show the fund that repays accounts for the network's trouble. Needs the admin key."`
 	Engine     engineCommands     `cmd:"" group:"Running a network" help:"Name this machine's engine, or list, approve or retire engines."`
 	Conviction convictionCommands `cmd:"" group:"Running a network" help:"List convictions, or overturn one."`
 }

@@ -3,6 +3,9 @@ package ledger
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
@@ -17,4 +20,22 @@ func (s *service) UpdateFund(ctx context.Context, r *pb.UpdateFundRequest) (*pb.
 
 func (s *service) ReviewRefunds(ctx context.Context, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
 	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReviewRefunds{ReviewRefunds: r}})
+}
+
+var (
+	fundBalanceGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_fund_balance", Help: "The money in the network's fund.",
+	})
+	fundOwedGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_fund_owed", Help: "Refunds that wait for money in the fund, or for staff's approval.",
+	})
+	fundUnapprovedGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_fund_unapproved", Help: "Those of them that wait for approval.",
+	})
+)
+
+func gaugeFund(f *pb.Fund) {
+	fundBalanceGauge.Set(float64(f.Balance))
+	fundOwedGauge.Set(float64(f.Owed))
+	fundUnapprovedGauge.Set(float64(f.Unapproved))
 }

@@ -39,6 +39,7 @@ func runRounds(ctx context.Context, machine *money.Machine, propose func(context
 		seen := machine.Stats()
 		roundGauge.Set(float64(seen.Round))
 		booksGauge.Set(float64(seen.Books))
+		gaugeFund(machine.FundTotals())
 		if ctx.Err() != nil || !pace.Sleep(ctx, time.Duration(seen.RoundMs)*time.Millisecond) {
 			return
 		}

@@ -88,6 +88,13 @@ export function showOverview(o, span) {
       "dry, or dry within a day",
       troubled.accounts ? "gold" : "",
     ),
+    ifKnown(
+      !o.trouble,
+      "Network's fund",
+      whole(totals.fund_balance),
+      totals.owed ? `owes ${whole(totals.owed)}, ${whole(totals.unapproved)} to approve` : "owes nothing",
+      totals.owed > totals.unapproved ? "gold" : "",
+    ),
     tile(
       "Gateways up",
       read ? up("gateways") : unknown,

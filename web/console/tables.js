@@ -164,6 +164,8 @@ export const tables = {
       number("Reserve", "reserve"),
       number("Escrow", "escrow"),
       number("Paid", "paid"),
+      number("Repaid", "repaid"),
+      number("Owed", "owed", "gold"),
     ],
   },
   operators: {

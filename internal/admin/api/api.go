@@ -124,6 +124,7 @@ func (s *Server) handler() http.Handler {
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	s.api = humago.New(mux, config)
 	s.routeAccounts()
+	s.routeFund()
 	s.routeChannels()
 	s.routeReports()
 	s.routeTokens()

@@ -40,6 +40,8 @@ var tables = map[string]table{
 			"reserve":       by(func(r status.Account) uint64 { return r.Reserve }),
 			"escrow":        by(func(r status.Account) uint64 { return r.Escrow }),
 			"paid":          by(func(r status.Account) uint64 { return r.Paid }),
+			"repaid":        by(func(r status.Account) uint64 { return r.Repaid }),
+			"owed":          by(func(r status.Account) uint64 { return r.Owed }),
 			"rate_cap":      by(func(r status.Account) uint32 { return r.RateCap }),
 			"cost_per_hour": by(func(r status.Account) uint64 { return r.PerHour }),
 			"lasts_seconds": by(lasts),

@@ -48,6 +48,7 @@ func (s *Summary) diagnose(ledger error) {
 		s.diagnoseFleet()
 		s.diagnoseEngines()
 		s.diagnoseAccounts()
+		s.diagnoseFund()
 	}
 	if !slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.State == Down }) && ledger == nil {
 		s.diagnoseChannels()

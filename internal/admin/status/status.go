@@ -44,6 +44,7 @@ type Totals struct {
 	Burnt     uint64 `json:"burnt"`
 	// Held is the sum of the convicts' bonds that an overturn would give back.
 	Held uint64 `json:"held"`
+	Fund
 }
 
 // A Channel is a channel and its current playlist.
@@ -82,6 +83,9 @@ type Account struct {
 	Reserve uint64 `json:"reserve"`
 	Escrow  uint64 `json:"escrow"`
 	Paid    uint64 `json:"paid"`
+	// Repaid and Owed are its refunds from the network's fund.
+	Repaid uint64 `json:"repaid"`
+	Owed   uint64 `json:"owed"`
 	// PerHour is the price of what its live channels last listed, with their re-runs. Prizes are too lumpy to measure it by.
 	// It leaves out the Unmeasured ones, which are not known to have listed anything.
 	PerHour    uint64 `json:"cost_per_hour"`

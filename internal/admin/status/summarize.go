@@ -33,7 +33,7 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
-	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt}, Gateways: []Gateway{}, withdrawalsHeld: state.WithdrawalsHeld}
+	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, withdrawalsHeld: state.WithdrawalsHeld}
 	for _, g := range state.Gateways {
 		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
 	}
@@ -86,7 +86,10 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 			rate = meanRate(state.Workers, a.RateCap)
 			rates[a.RateCap] = rate
 		}
-		s.Accounts = append(s.Accounts, Account{Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid, RateCap: a.RateCap, rate: rate})
+		s.Accounts = append(s.Accounts, Account{
+			Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,
+			Repaid: a.Repaid, Owed: a.Owed, RateCap: a.RateCap, rate: rate,
+		})
 	}
 }
 

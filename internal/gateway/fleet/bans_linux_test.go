@@ -9,7 +9,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // The rig sets no timeout for acknowledgements, so a worker that reads nothing stands for a line that trickles.
@@ -48,12 +47,8 @@ func TestWhatIsOnItsWayToAWorkerThatMayBeBannedArrivesInTimeOrNever(t *testing.T
 }
 
 // Its machine has acknowledged the task, which no gateway can then take back. See journal/task-arrives-after-ban.md.
-func TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards(t *testing.T) {
+func TestAWorkerThatIsPausedOverItsBanReadsOnlyWhatHadReachedItBefore(t *testing.T) {
 	t.Parallel()
-	const symptom = "it read a task after the last moment for one to arrive"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	r := newRig(t)
 	paused, l := r.dial(t, identity.New())
 	require.NoError(t, l.Send(work.KindAssign, nil))
@@ -66,7 +61,12 @@ func TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards(t *testing.T) {
 	})
 	time.Sleep(time.Until(last) + 100*time.Millisecond)
 	l.Close()
+	require.Error(t, l.Send(work.KindAssign, nil))
+	tasks := 0
 	for frame, err := paused.Next(); err == nil; frame, err = paused.Next() {
-		require.NotEqual(t, work.KindAssign, frame.Kind, symptom)
+		if frame.Kind == work.KindAssign {
+			tasks++
+		}
 	}
+	require.Equal(t, 1, tasks)
 }

@@ -73,7 +73,7 @@ func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb
 			return Refuse(Invalid, "allowance and max_advance must be at most %d", uint64(maxFunded))
 		case r.Withdraw > f.Balance:
 			return Refuse(Unmet, "the fund has %d, so %d cannot be withdrawn", f.Balance, r.Withdraw)
-		case r.Withdraw > 0 && s.paused():
+		case r.Withdraw > 0 && s.lineage.WithdrawalsHeld:
 			return errHeld
 		}
 		if r.Add > 0 {
