@@ -78,6 +78,8 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceListMembersProcedure:        admin,
 	api.LedgerServiceAddMemberProcedure:          admin,
 	api.LedgerServiceRemoveMemberProcedure:       admin,
+	api.LedgerServiceGetVersionsProcedure:        admin,
+	api.LedgerServiceRaiseVersionProcedure:       admin,
 	api.LedgerServiceBackupProcedure:             admin,
 	api.LedgerServiceRedoProcedure:               admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,

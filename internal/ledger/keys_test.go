@@ -92,6 +92,8 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"ListMembers":        {"admin", &pb.ListMembersRequest{}},
 		"AddMember":          {"admin", &pb.Member{Name: n.members[0].Name, Address: n.members[0].Address}},
 		"RemoveMember":       {"admin", &pb.RemoveMemberRequest{Name: "nobody"}},
+		"GetVersions":        {"admin", &pb.GetVersionsRequest{}},
+		"RaiseVersion":       {"admin", &pb.RaiseVersionRequest{}},
 		"Backup":             {"admin", &pb.BackupRequest{}},
 		"Redo":               {"admin", &pb.RedoRequest{}},
 		"ReleaseWithdrawals": {"admin", &pb.ReleaseWithdrawalsRequest{}},

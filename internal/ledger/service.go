@@ -71,6 +71,7 @@ func (s *service) readIndex(ctx context.Context) error {
 
 func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Message, error) {
 	cmd.UnixMs, cmd.Leadership = s.playlists.Date(), s.leadershipBase+s.node.Status(moneyGroup).Term
+	cmd.Version = s.machine.VersionOf(cmd)
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
 		if err != nil {

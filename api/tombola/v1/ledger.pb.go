@@ -4423,6 +4423,140 @@ func (x *GetNodeResponse) GetArchive() *GetNodeResponse_Archive {
 	return nil
 }
 
+type GetVersionsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetVersionsRequest) Reset() {
+	*x = GetVersionsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetVersionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetVersionsRequest) ProtoMessage() {}
+
+func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
+func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+}
+
+type RaiseVersionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseVersionRequest) Reset() {
+	*x = RaiseVersionRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseVersionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseVersionRequest) ProtoMessage() {}
+
+func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
+func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *RaiseVersionRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type Versions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What every node writes.
+	Active uint32 `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
+	// Every ledger node, every gateway that is not absent, and the referees that are connected to the leader.
+	Nodes         []*Versions_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *Versions) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *Versions) GetNodes() []*Versions_Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type Activity_Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hours since 1970. 0 holds the sum of those that are no longer kept apart.
@@ -4436,7 +4570,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4448,7 +4582,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4505,7 +4639,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4651,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4732,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4610,7 +4744,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4665,7 +4799,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4811,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4852,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4730,7 +4864,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4771,7 +4905,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4783,7 +4917,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4825,7 +4959,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +4971,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5028,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4906,7 +5040,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5144,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5022,7 +5156,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5107,7 +5241,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5119,7 +5253,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5301,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5179,7 +5313,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5222,7 +5356,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5368,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5282,7 +5416,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5428,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5335,7 +5469,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5347,7 +5481,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5388,7 +5522,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5400,7 +5534,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5445,7 +5579,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5591,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5522,7 +5656,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5668,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5569,6 +5703,67 @@ func (x *GetNodeResponse_Archive) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+type Versions_Node struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The highest version that it knows. It is 0 if the node is not connected to the leader, or is too old to say.
+	Knows         uint32 `protobuf:"varint,3,opt,name=knows,proto3" json:"knows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions_Node) Reset() {
+	*x = Versions_Node{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions_Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions_Node) ProtoMessage() {}
+
+func (x *Versions_Node) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
+func (*Versions_Node) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
+}
+
+func (x *Versions_Node) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Versions_Node) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Versions_Node) GetKnows() uint32 {
+	if x != nil {
+		return x.Knows
+	}
+	return 0
 }
 
 var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
@@ -6011,7 +6206,17 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vshares_disk\x18\x01 \x01(\bR\n" +
 	"sharesDisk\x12,\n" +
 	"\x12backup_age_seconds\x18\x02 \x01(\x04R\x10backupAgeSeconds\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure2\x98\x16\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"\x14\n" +
+	"\x12GetVersionsRequest\"/\n" +
+	"\x13RaiseVersionRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x99\x01\n" +
+	"\bVersions\x12\x16\n" +
+	"\x06active\x18\x01 \x01(\rR\x06active\x12/\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.tombola.v1.Versions.NodeR\x05nodes\x1aD\n" +
+	"\x04Node\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05knows\x18\x03 \x01(\rR\x05knows2\xa4\x17\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6054,7 +6259,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aGetNode\x12\x1a.tombola.v1.GetNodeRequest\x1a\x1b.tombola.v1.GetNodeResponse\x12B\n" +
 	"\vListMembers\x12\x1e.tombola.v1.ListMembersRequest\x1a\x13.tombola.v1.Members\x124\n" +
 	"\tAddMember\x12\x12.tombola.v1.Member\x1a\x13.tombola.v1.Members\x12D\n" +
-	"\fRemoveMember\x12\x1f.tombola.v1.RemoveMemberRequest\x1a\x13.tombola.v1.Members\x12?\n" +
+	"\fRemoveMember\x12\x1f.tombola.v1.RemoveMemberRequest\x1a\x13.tombola.v1.Members\x12C\n" +
+	"\vGetVersions\x12\x1e.tombola.v1.GetVersionsRequest\x1a\x14.tombola.v1.Versions\x12E\n" +
+	"\fRaiseVersion\x12\x1f.tombola.v1.RaiseVersionRequest\x1a\x14.tombola.v1.Versions\x12?\n" +
 	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x129\n" +
 	"\x04Redo\x12\x17.tombola.v1.RedoRequest\x1a\x18.tombola.v1.RedoResponse\x12c\n" +
 	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
@@ -6071,7 +6278,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6132,108 +6339,112 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReleaseWithdrawalsResponse)(nil), // 56: tombola.v1.ReleaseWithdrawalsResponse
 	(*GetNodeRequest)(nil),             // 57: tombola.v1.GetNodeRequest
 	(*GetNodeResponse)(nil),            // 58: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),             // 59: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 60: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 61: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 62: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 63: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 64: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 65: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 66: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 67: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 68: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 69: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 70: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 71: tombola.v1.Change.Lives
-	nil,                                // 72: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 73: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 74: tombola.v1.RedoResponse.Refusal
-	nil,                                // 75: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 76: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 77: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 78: tombola.v1.GetNodeResponse.Archive
-	(*ChannelSettings)(nil),            // 79: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 80: tombola.v1.Account
-	(*Profile)(nil),                    // 81: tombola.v1.Profile
-	(*Channel)(nil),                    // 82: tombola.v1.Channel
-	(*Gateway)(nil),                    // 83: tombola.v1.Gateway
-	(*Operator)(nil),                   // 84: tombola.v1.Operator
-	(*Worker)(nil),                     // 85: tombola.v1.Worker
-	(*Engine)(nil),                     // 86: tombola.v1.Engine
-	(*Rules)(nil),                      // 87: tombola.v1.Rules
-	(*Conviction)(nil),                 // 88: tombola.v1.Conviction
-	(*Day)(nil),                        // 89: tombola.v1.Day
-	(*Draw)(nil),                       // 90: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 91: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 92: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 93: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 94: tombola.v1.Book
-	(*Fund)(nil),                       // 95: tombola.v1.Fund
-	(*Slice)(nil),                      // 96: tombola.v1.Slice
-	(*Tally)(nil),                      // 97: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 98: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 99: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 100: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 101: tombola.v1.Evidence
-	(*GetFundResponse)(nil),            // 102: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 103: tombola.v1.Payment
+	(*GetVersionsRequest)(nil),         // 59: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),        // 60: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                   // 61: tombola.v1.Versions
+	(*Activity_Usage)(nil),             // 62: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 63: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 64: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 65: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 66: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 67: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 68: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 69: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 70: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 71: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 72: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 73: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 74: tombola.v1.Change.Lives
+	nil,                                // 75: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 76: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 77: tombola.v1.RedoResponse.Refusal
+	nil,                                // 78: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 79: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 80: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 81: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 82: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 83: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 84: tombola.v1.Account
+	(*Profile)(nil),                    // 85: tombola.v1.Profile
+	(*Channel)(nil),                    // 86: tombola.v1.Channel
+	(*Gateway)(nil),                    // 87: tombola.v1.Gateway
+	(*Operator)(nil),                   // 88: tombola.v1.Operator
+	(*Worker)(nil),                     // 89: tombola.v1.Worker
+	(*Engine)(nil),                     // 90: tombola.v1.Engine
+	(*Rules)(nil),                      // 91: tombola.v1.Rules
+	(*Conviction)(nil),                 // 92: tombola.v1.Conviction
+	(*Day)(nil),                        // 93: tombola.v1.Day
+	(*Draw)(nil),                       // 94: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 95: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 96: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 97: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 98: tombola.v1.Book
+	(*Fund)(nil),                       // 99: tombola.v1.Fund
+	(*Slice)(nil),                      // 100: tombola.v1.Slice
+	(*Tally)(nil),                      // 101: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 102: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 103: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 104: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 105: tombola.v1.Evidence
+	(*GetFundResponse)(nil),            // 106: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 107: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	79,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	80,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	81,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	79,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	81,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	79,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	82,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	83,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	83,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	84,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	85,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	83,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	85,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	83,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	86,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	87,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	59,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	59,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	84,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	85,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	86,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	87,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	88,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	89,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	62,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	62,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	88,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	89,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	90,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	91,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	92,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	93,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	87,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	90,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	85,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	83,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	86,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	91,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	87,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	90,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	80,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	82,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	85,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	86,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	92,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	93,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	88,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	60,  // 35: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	61,  // 36: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	91,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	94,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	89,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	87,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	90,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	95,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	91,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	94,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	84,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	86,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	89,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	87,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	90,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	96,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	97,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	92,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	63,  // 35: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	64,  // 36: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	35,  // 37: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
 	35,  // 38: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
 	35,  // 39: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	62,  // 40: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	63,  // 41: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	64,  // 42: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	87,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	80,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	84,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	85,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	88,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	82,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	94,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	90,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	86,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	95,  // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	92,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	65,  // 40: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	66,  // 41: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	67,  // 42: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	91,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	84,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	88,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	89,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	87,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	92,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	86,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	98,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	94,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	90,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	99,  // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	96,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	44,  // 55: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 56: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 57: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -6241,131 +6452,136 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	14,  // 59: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 60: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 61: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	65,  // 62: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	92,  // 63: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	68,  // 62: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	96,  // 63: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	26,  // 64: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 65: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 66: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	66,  // 67: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	67,  // 68: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	68,  // 69: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	85,  // 70: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	69,  // 71: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	88,  // 72: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	71,  // 73: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	62,  // 74: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	70,  // 75: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	73,  // 76: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	69,  // 67: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	70,  // 68: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	71,  // 69: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	89,  // 70: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	72,  // 71: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	92,  // 72: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	74,  // 73: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	65,  // 74: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	73,  // 75: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	76,  // 76: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
 	50,  // 77: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
 	50,  // 78: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	74,  // 79: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	77,  // 79: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
 	51,  // 80: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	75,  // 81: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	76,  // 82: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	78,  // 81: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	79,  // 82: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
 	50,  // 83: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	77,  // 84: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	92,  // 85: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	78,  // 86: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	96,  // 87: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	97,  // 88: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	80,  // 89: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	82,  // 90: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	86,  // 91: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	94,  // 92: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	35,  // 93: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	88,  // 94: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	72,  // 95: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	97,  // 96: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	51,  // 97: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	54,  // 98: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 99: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 100: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 101: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 102: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 103: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 104: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 105: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 106: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	98,  // 107: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	99,  // 108: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	100, // 109: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 110: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 111: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 112: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 113: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 114: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 115: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 116: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 117: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 118: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 119: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 120: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 121: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 122: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	101, // 123: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	28,  // 124: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	29,  // 125: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	31,  // 126: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	33,  // 127: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	36,  // 128: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	38,  // 129: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	40,  // 130: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	42,  // 131: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	43,  // 132: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	92,  // 133: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 134: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	46,  // 135: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	44,  // 136: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	47,  // 137: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	48,  // 138: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	52,  // 139: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 140: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	80,  // 141: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	80,  // 142: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	80,  // 143: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	80,  // 144: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	80,  // 145: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	80,  // 146: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 147: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	102, // 148: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	95,  // 149: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	80,  // 150: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	82,  // 151: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	82,  // 152: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 153: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	84,  // 154: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	84,  // 155: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 156: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	84,  // 157: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	85,  // 158: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	85,  // 159: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 160: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	103, // 161: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	88,  // 162: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	88,  // 163: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 164: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	101, // 165: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 166: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 167: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 168: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 169: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 170: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 171: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	86,  // 172: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	86,  // 173: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	92,  // 174: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 175: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 176: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 177: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 178: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	49,  // 179: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	53,  // 180: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 181: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	141, // [141:182] is the sub-list for method output_type
-	100, // [100:141] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	80,  // 84: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	96,  // 85: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	81,  // 86: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	82,  // 87: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	100, // 88: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	101, // 89: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	84,  // 90: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	86,  // 91: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	90,  // 92: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	98,  // 93: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	35,  // 94: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	92,  // 95: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	75,  // 96: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	101, // 97: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	51,  // 98: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	54,  // 99: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 100: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 101: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 102: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 103: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 104: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 105: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 106: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 107: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	102, // 108: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	103, // 109: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	104, // 110: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 111: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 112: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 113: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 114: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 115: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 116: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 117: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 118: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 119: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 120: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 121: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 122: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 123: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	105, // 124: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	28,  // 125: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	29,  // 126: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	31,  // 127: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	33,  // 128: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	36,  // 129: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	38,  // 130: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	40,  // 131: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	42,  // 132: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	43,  // 133: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	96,  // 134: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 135: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	46,  // 136: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	44,  // 137: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	47,  // 138: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	59,  // 139: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	60,  // 140: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	48,  // 141: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	52,  // 142: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 143: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	84,  // 144: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	84,  // 145: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	84,  // 146: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	84,  // 147: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	84,  // 148: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	84,  // 149: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 150: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	106, // 151: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	99,  // 152: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	84,  // 153: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	86,  // 154: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	86,  // 155: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 156: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	88,  // 157: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	88,  // 158: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 159: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	88,  // 160: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	89,  // 161: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	89,  // 162: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 163: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	107, // 164: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	92,  // 165: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	92,  // 166: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 167: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	105, // 168: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 169: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 170: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 171: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 172: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 173: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 174: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	90,  // 175: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	90,  // 176: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	96,  // 177: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 178: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 179: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 180: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 181: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	61,  // 182: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	61,  // 183: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	49,  // 184: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	53,  // 185: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 186: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	144, // [144:187] is the sub-list for method output_type
+	101, // [101:144] is the sub-list for method input_type
+	101, // [101:101] is the sub-list for extension type_name
+	101, // [101:101] is the sub-list for extension extendee
+	0,   // [0:101] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6404,7 +6620,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6415,7 +6631,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   79,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

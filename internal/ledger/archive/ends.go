@@ -95,14 +95,18 @@ func (s *Set) Replay(end *End, machine *money.Machine) error {
 		if i+1 < len(end.route) {
 			until = end.route[i+1].follows.Count
 		}
+		var unreadable error
 		err := s.readBatches(r.path, func(b *moneyv1.Batch) {
 			for j, entry := range b.Entries {
-				if count := b.Follows.GetCount() + uint64(j) + 1; count == applied+1 && count <= until {
-					machine.Apply(entry.Command)
+				if count := b.Follows.GetCount() + uint64(j) + 1; unreadable == nil && count == applied+1 && count <= until {
+					unreadable, _ = machine.Apply(entry.Command).(error)
 					applied++
 				}
 			}
 		})
+		if unreadable != nil {
+			return fmt.Errorf("%s: %w", r.path, unreadable)
+		}
 		if err != nil && !errors.Is(err, errDamaged) {
 			return err
 		}

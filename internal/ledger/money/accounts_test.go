@@ -11,6 +11,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -133,7 +134,7 @@ func TestFormatsFromANewerBuildAreNotGuessedAt(t *testing.T) {
 	w := newWorld(t, shortRules())
 	newer, err := proto.Marshal(&moneyv1.Snapshot{Version: 99})
 	require.NoError(t, err)
-	require.ErrorContains(t, w.m.Restore(newer), "version 99")
+	require.ErrorContains(t, w.m.Restore(newer), "version is 99")
 	require.EqualValues(t, funds, w.account("acme").Deposit)
-	require.Panics(t, func() { w.m.Apply(newer) })
+	require.Equal(t, &version.TooOldError{Active: 99}, w.m.Apply(newer))
 }

@@ -12,12 +12,11 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
-	formatVersion = version6
 	// A conviction of an earlier version forfeits the bond at once.
 	firstHoldingVersion = 3
 	// The first command of this version upgrades the state.
@@ -36,7 +35,7 @@ type Machine struct {
 
 type state struct {
 	hooks Hooks
-	// format is the version of the snapshots. The first command of a newer version raises it.
+	// format is the active version, and that of the snapshots. The first command of a newer version raises it.
 	format uint32
 	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
 	upgraded bool
@@ -125,12 +124,10 @@ func New() *Machine { return &Machine{state: newState()} }
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
 	return encode(&moneyv1.Command{
-		Version: formatVersion, Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
+		Version: max(cmd.Version, version.Oldest), Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change,
 		Leadership: cmd.Leadership, UnarchivedFrom: cmd.UnarchivedFrom,
 	})
 }
-
-func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
 
 func encode(m proto.Message) []byte { return appendEncoded(nil, m) }
 
@@ -150,12 +147,15 @@ type Result struct {
 	Decision *moneyv1.Decision
 }
 
-// Apply runs an entry made by Encode, and returns a Result. It panics on an entry from a
-// newer build, because a node that skipped one would disagree with the others about money.
+// Apply runs an entry made by Encode, and returns a Result. For one that it cannot read it returns an
+// error, and the node must stop: if it went on, it would disagree with the others about money.
 func (m *Machine) Apply(entry []byte) any {
 	var cmd moneyv1.Command
-	if err := proto.Unmarshal(entry, &cmd); err != nil || !readable(cmd.Version) || cmd.Change == nil {
-		panic(fmt.Sprintf("the money log has a command (version %d) that this build cannot read; upgrade this node", cmd.Version))
+	err := proto.Unmarshal(entry, &cmd)
+	if tooOld := version.Check(cmd.Version); tooOld != nil {
+		return tooOld
+	} else if err != nil || cmd.Version == 0 || cmd.Change == nil {
+		return fmt.Errorf("a command of version %d is damaged, or of a kind that this build does not know", cmd.Version)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -168,6 +168,9 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	if m.format < version6 {
 		return m.run(&cmd)
+	}
+	if m.since(version6) {
+		m.version = m.format // It may have been proposed just before the version was raised.
 	}
 	follows := m.history.Mark
 	m.extendHistory(cmd.Leadership, entry)
@@ -255,6 +258,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
+	case *moneyv1.Command_RaiseVersion:
+		return nil, nil
 	case *moneyv1.Command_Forget:
 		s.forgetChannels(c.Forget)
 		return nil, nil

@@ -3,6 +3,7 @@ package money
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -138,8 +140,10 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if err := proto.Unmarshal(snapshot, &snap); err != nil {
 		return fmt.Errorf("the money snapshot is damaged: %w", err)
 	}
-	if !readable(snap.Version) {
-		return fmt.Errorf("the money snapshot has version %d; this build reads up to version %d, so upgrade this node", snap.Version, formatVersion)
+	if err := version.Check(snap.Version); err != nil {
+		return err
+	} else if snap.Version == 0 {
+		return errors.New("the money snapshot has no version")
 	}
 	s := newState()
 	s.format = max(s.format, snap.Version)

@@ -69,8 +69,7 @@ func (g *hosted) Apply(entry []byte) any {
 	defer g.mu.Unlock()
 	outcome, err := g.machine.ApplyEntry(entry)
 	if err != nil {
-		// To skip it would leave this node with another history than the rest.
-		panic(fmt.Sprintf("playlist group %d: %v; upgrade this node", g.id, err))
+		return err
 	}
 	for _, channel := range outcome.Changed {
 		g.push(channel)

@@ -185,7 +185,7 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 		*e = epoch{id: rand.Uint64() | 1, term: term, clocks: learned, began: now}
 	}
 	e.last = now
-	batch := &pb.Batch{Version: playlist.Version, Epoch: e.id, Begins: begins, Elapsed: uint64((now - e.began).Milliseconds()), Commands: commands}
+	batch := &pb.Batch{Version: p.server.ActiveVersion(), Epoch: e.id, Begins: begins, Elapsed: uint64((now - e.began).Milliseconds()), Commands: commands}
 	date := p.server.calendar.agreed()
 	batch.Hour, batch.UnixMs = uint32(date/time.Hour.Milliseconds()), uint64(date)
 	p.server.clocks.stamp(now, batch)

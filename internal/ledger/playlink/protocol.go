@@ -103,6 +103,7 @@ func (p *pulse) Fields(c *canon.Codec) {
 
 // A heartbeat is a node's report on itself.
 type heartbeat struct {
+	ActiveVersion uint32
 	// Sent is a reading of the node's monotonic clock, for the gateway to echo.
 	Sent time.Duration
 	// UnixMs is one of its wall clock.
@@ -115,6 +116,7 @@ type heartbeat struct {
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
+	canon.U32(c, &b.ActiveVersion)
 	canon.U64(c, &b.Sent)
 	canon.U64(c, &b.UnixMs)
 	canon.U64(c, &b.Spacing)

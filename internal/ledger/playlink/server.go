@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -44,6 +45,8 @@ type Server struct {
 	// Told is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
 	// Set it before any machine is used.
 	Told func(playlist.Told)
+	// ActiveVersion returns the network's, as far as this node knows. Set it before any machine is used.
+	ActiveVersion func() uint32
 	// Wall is this machine's clock. It may be replaced before any machine is used.
 	Wall func() time.Time
 
@@ -69,6 +72,7 @@ func NewServer(network *identity.Network) *Server {
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
+	s.ActiveVersion = func() uint32 { return version.Oldest }
 	s.Wall, s.calendar.wall = time.Now, func() time.Time { return s.Wall() }
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -154,7 +158,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) now() time.Duration { return time.Since(s.born) }
 
 func (s *Server) heartbeat() heartbeat {
-	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), Groups: make([]groupStatus, len(s.groups))}
+	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), ActiveVersion: s.ActiveVersion(), Groups: make([]groupStatus, len(s.groups))}
 	for i, g := range s.groups {
 		status := s.node.Status(g.id)
 		b.Groups[i] = groupStatus{

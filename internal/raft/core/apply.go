@@ -11,6 +11,7 @@ import (
 // goroutine at a time; its owner locks against its own readers.
 type Machine interface {
 	// Apply runs a committed command. It may keep cmd, but must not change it.
+	// It returns an error only for a command that it cannot read. The node then stops, since it could not keep in step.
 	Apply(cmd []byte) any
 	// Restore replaces the whole state with a snapshot's data, which it must not change.
 	Restore(snapshot []byte) error
@@ -69,6 +70,9 @@ func (g *group) apply(e *pb.Entry) {
 		for i, data := 0, e.Data; len(data) > 0; i++ {
 			end := 4 + binary.BigEndian.Uint32(data)
 			result := m.Apply(data[4:end:end])
+			if err, unreadable := result.(error); unreadable {
+				return fmt.Errorf("group %d cannot read entry %d: %w", g.id, e.GetIndex(), err)
+			}
 			if data = data[end:]; requests != nil {
 				requests[i].Done(result, nil)
 			}

@@ -16,7 +16,9 @@ func (s *Saved) Replay(m Machine) error {
 	for _, e := range s.Entries {
 		for data := e.Data; e.GetType() == pb.EntryNormal && len(data) > 0; {
 			end := 4 + binary.BigEndian.Uint32(data)
-			m.Apply(data[4:end:end])
+			if err, unreadable := m.Apply(data[4:end:end]).(error); unreadable {
+				return err
+			}
 			data = data[end:]
 		}
 	}

@@ -133,6 +133,12 @@ const (
 	// LedgerServiceRemoveMemberProcedure is the fully-qualified name of the LedgerService's
 	// RemoveMember RPC.
 	LedgerServiceRemoveMemberProcedure = "/tombola.v1.LedgerService/RemoveMember"
+	// LedgerServiceGetVersionsProcedure is the fully-qualified name of the LedgerService's GetVersions
+	// RPC.
+	LedgerServiceGetVersionsProcedure = "/tombola.v1.LedgerService/GetVersions"
+	// LedgerServiceRaiseVersionProcedure is the fully-qualified name of the LedgerService's
+	// RaiseVersion RPC.
+	LedgerServiceRaiseVersionProcedure = "/tombola.v1.LedgerService/RaiseVersion"
 	// LedgerServiceBackupProcedure is the fully-qualified name of the LedgerService's Backup RPC.
 	LedgerServiceBackupProcedure = "/tombola.v1.LedgerService/Backup"
 	// LedgerServiceRedoProcedure is the fully-qualified name of the LedgerService's Redo RPC.
@@ -228,6 +234,10 @@ type LedgerServiceClient interface {
 	AddMember(context.Context, *v1.Member) (*v1.Members, error)
 	// Admin.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
+	// Admin. The active version, and the highest that each node knows.
+	GetVersions(context.Context, *v1.GetVersionsRequest) (*v1.Versions, error)
+	// Admin. Makes a version the active one, for good. It is refused until every node in Versions knows it.
+	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
 	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
@@ -475,6 +485,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("RemoveMember")),
 			connect.WithClientOptions(opts...),
 		),
+		getVersions: connect.NewClient[v1.GetVersionsRequest, v1.Versions](
+			httpClient,
+			baseURL+LedgerServiceGetVersionsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetVersions")),
+			connect.WithClientOptions(opts...),
+		),
+		raiseVersion: connect.NewClient[v1.RaiseVersionRequest, v1.Versions](
+			httpClient,
+			baseURL+LedgerServiceRaiseVersionProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("RaiseVersion")),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
 			httpClient,
 			baseURL+LedgerServiceBackupProcedure,
@@ -536,6 +558,8 @@ type ledgerServiceClient struct {
 	listMembers        *connect.Client[v1.ListMembersRequest, v1.Members]
 	addMember          *connect.Client[v1.Member, v1.Members]
 	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.Members]
+	getVersions        *connect.Client[v1.GetVersionsRequest, v1.Versions]
+	raiseVersion       *connect.Client[v1.RaiseVersionRequest, v1.Versions]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	redo               *connect.Client[v1.RedoRequest, v1.RedoResponse]
 	releaseWithdrawals *connect.Client[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse]
@@ -883,6 +907,24 @@ func (c *ledgerServiceClient) RemoveMember(ctx context.Context, req *v1.RemoveMe
 	return nil, err
 }
 
+// GetVersions calls tombola.v1.LedgerService.GetVersions.
+func (c *ledgerServiceClient) GetVersions(ctx context.Context, req *v1.GetVersionsRequest) (*v1.Versions, error) {
+	response, err := c.getVersions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RaiseVersion calls tombola.v1.LedgerService.RaiseVersion.
+func (c *ledgerServiceClient) RaiseVersion(ctx context.Context, req *v1.RaiseVersionRequest) (*v1.Versions, error) {
+	response, err := c.raiseVersion.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls tombola.v1.LedgerService.Backup.
 func (c *ledgerServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*v1.BackupResponse, error) {
 	response, err := c.backup.CallUnary(ctx, connect.NewRequest(req))
@@ -996,6 +1038,10 @@ type LedgerServiceHandler interface {
 	AddMember(context.Context, *v1.Member) (*v1.Members, error)
 	// Admin.
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
+	// Admin. The active version, and the highest that each node knows.
+	GetVersions(context.Context, *v1.GetVersionsRequest) (*v1.Versions, error)
+	// Admin. Makes a version the active one, for good. It is refused until every node in Versions knows it.
+	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
 	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
@@ -1239,6 +1285,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("RemoveMember")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetVersionsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetVersionsProcedure,
+		svc.GetVersions,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetVersions")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceRaiseVersionHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceRaiseVersionProcedure,
+		svc.RaiseVersion,
+		connect.WithSchema(ledgerServiceMethods.ByName("RaiseVersion")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceBackupHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceBackupProcedure,
 		svc.Backup,
@@ -1335,6 +1393,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceAddMemberHandler.ServeHTTP(w, r)
 		case LedgerServiceRemoveMemberProcedure:
 			ledgerServiceRemoveMemberHandler.ServeHTTP(w, r)
+		case LedgerServiceGetVersionsProcedure:
+			ledgerServiceGetVersionsHandler.ServeHTTP(w, r)
+		case LedgerServiceRaiseVersionProcedure:
+			ledgerServiceRaiseVersionHandler.ServeHTTP(w, r)
 		case LedgerServiceBackupProcedure:
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
 		case LedgerServiceRedoProcedure:
@@ -1500,6 +1562,14 @@ func (UnimplementedLedgerServiceHandler) AddMember(context.Context, *v1.Member) 
 
 func (UnimplementedLedgerServiceHandler) RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.RemoveMember is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetVersions(context.Context, *v1.GetVersionsRequest) (*v1.Versions, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetVersions is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.RaiseVersion is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error) {

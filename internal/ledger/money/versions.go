@@ -1,0 +1,30 @@
+package money
+
+import (
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/version"
+)
+
+// ActiveVersion returns the one that every node of the network writes.
+func (m *Machine) ActiveVersion() uint32 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return max(m.format, version.Oldest)
+}
+
+// VersionOf returns the version with which a command goes to the log. Only the founding and a raise go above the active one.
+func (m *Machine) VersionOf(cmd *moneyv1.Command) uint32 {
+	if cmd.GetFound() != nil && m.Stats().RoundMs == 0 {
+		return version.Newest
+	}
+	return max(m.ActiveVersion(), cmd.GetRaiseVersion().GetVersion())
+}
+
+// PresentGateways names those that are not absent.
+func (m *Machine) PresentGateways() []string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.Clone(m.present)
+}
