@@ -9,14 +9,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -63,19 +62,13 @@ func TestAConvictionIsNotAnnouncedAgainAfterARestore(t *testing.T) {
 		require.NoError(t, err)
 		return hex.EncodeToString(conviction.Id)
 	}
-	backup, changes := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "changes.jsonl")
+	backup := filepath.Join(t.TempDir(), "backup")
 	n.tombola("ledger", "backup", backup).ok()
 	first, event := convict(1), "worker.convicted/operator-1/"+worker.Key().String()
 	h.await(event)
-	eventually(t, "the ledger to hear that the event was taken", func() bool {
-		text, err := os.ReadFile(filepath.Join(n.Ledgers[0].DataDir(), "changes.jsonl"))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(changes, text, 0o600))
-		return regexp.MustCompile(`"convicted":true.*\n`).Match(text)
-	})
+	n.awaitArchived(func(d *moneyv1.Batch_Delivered) bool { return d.Convicted })
 
-	n.restorePaused(backup)
-	n.tombola("ledger", "redo", changes).ok()
+	n.restorePaused(n.replayed(backup))
 	awaitLog(t, n.Gateways[0], 2, "msg=worker.convicted")
 	n.tombola("ledger", "release").ok()
 	n.tombola("conviction", "overturn", first).ok()
@@ -91,7 +84,7 @@ func TestEveryBroadcastGetsOneEndThroughARestore(t *testing.T) {
 	h, spec := startHooks(t)
 	spec.Ledgers, spec.Gateways, spec.Workers = 1, 1, 2
 	n := startNetwork(t, spec)
-	backup, changes := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "changes.jsonl")
+	backup := filepath.Join(t.TempDir(), "backup")
 	names, keys := []string{"ended-since", "still-on-air", "began-since"}, map[string]string{}
 	begin := func(name string) {
 		keys[name] = n.createChannel(name).StreamKey
@@ -103,19 +96,10 @@ func TestEveryBroadcastGetsOneEndThroughARestore(t *testing.T) {
 	n.tombola("ledger", "backup", backup).ok()
 	n.tombola("channel", "end", "ended-since").ok()
 	begin("began-since")
-	eventually(t, "the ledger to hear that the events were taken", func() bool {
-		text, err := os.ReadFile(filepath.Join(n.Ledgers[0].DataDir(), "changes.jsonl"))
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(changes, text, 0o600))
-		return regexp.MustCompile(`"ended-since".*"on_air":false`).Match(text) && regexp.MustCompile(`"began-since".*"on_air":true`).Match(text)
-	})
+	n.awaitArchived(func(d *moneyv1.Batch_Delivered) bool { return d.Channel == "ended-since" && !d.OnAir })
+	n.awaitArchived(func(d *moneyv1.Batch_Delivered) bool { return d.Channel == "began-since" && d.OnAir })
 
-	n.restorePaused(backup)
-	time.Sleep(playlist.OffAir + 2*time.Second) // The restored ledger finds its broadcasts lost.
-	for range 2 {
-		n.tombola("ledger", "redo", changes).ok()
-	}
-	n.tombola("ledger", "release").ok()
+	n.restorePaused(n.replayed(backup))
 	require.Equal(t, "lost", h.await("broadcast.ended/began-since/1")["reason"])
 	require.Equal(t, "lost", h.await("broadcast.ended/still-on-air/1")["reason"])
 	// A channel's events come in order.

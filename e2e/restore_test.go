@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -9,11 +10,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 // restoreAlone puts a backup on a network's one ledger node, and leaves all other nodes running.
@@ -30,11 +35,25 @@ func (n *network) restorePaused(backup string) {
 	require.NoError(n.t, cluster.Start(bounded(n.t), node))
 }
 
-// replayed returns the backup that `ledger restore` makes from the archive of a network's one ledger node, as it is now.
-func (n *network) replayed() string {
+// replayed returns the backup that `ledger restore` makes from the archive of a network's one ledger node, as it is now, and an earlier backup.
+func (n *network) replayed(earlier string) string {
 	backup := filepath.Join(n.t.TempDir(), "restored.backup")
-	n.tombola("ledger", "restore", n.Ledgers[0].DataDir(), "--out", backup).ok()
+	n.tombola("ledger", "restore", n.Ledgers[0].DataDir(), earlier, "--out", backup).ok()
 	return backup
+}
+
+// awaitArchived returns once the archive of a network's one ledger node has an event that the webhook took.
+func (n *network) awaitArchived(wanted func(*moneyv1.Batch_Delivered) bool) {
+	secret, err := identity.Load(n.NetworkKey())
+	require.NoError(n.t, err)
+	eventually(n.t, "the ledger to hear that the event was taken", func() (found bool) {
+		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "archive", "*.entries"))
+		set, err := archive.Read(vfs.Default, archive.NewKey(secret.Signer), files)
+		require.NoError(n.t, err)
+		all := money.Spans{{Leadership: set.Ends()[0].Mark.Leadership, Last: math.MaxUint64}}
+		require.NoError(n.t, set.Batches(all, 0, func(b *moneyv1.Batch) { found = found || slices.ContainsFunc(b.Delivered, wanted) }))
+		return found
+	})
 }
 
 func (n *network) jobsDone() (jobs int) {

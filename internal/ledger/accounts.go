@@ -90,10 +90,14 @@ func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (
 		}
 		a := reply.Activities[i]
 		a.Broadcast, a.OnAir, a.NextPosition, a.Gaps = summary.Broadcast, summary.OnAir, uint64(summary.Next), summary.Gaps
+		if u := usage.Latest(); u.Ms > 0 {
+			a.Latest = &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}
+		}
+		if !r.Usage {
+			continue
+		}
 		for _, u := range usage.ByHour() {
-			if a.Latest = (&pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}); r.Usage {
-				a.Usage = append(a.Usage, a.Latest)
-			}
+			a.Usage = append(a.Usage, &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		}
 	}
 	return reply, nil

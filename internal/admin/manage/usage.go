@@ -1,7 +1,9 @@
 package manage
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,20 +44,31 @@ type HourUsage struct {
 	Price   uint64    `json:"price"`
 }
 
+// usageChannelsPerCall keeps each of the ledger's replies under 20 MB, though every channel has two months of hours.
+const usageChannelsPerCall = 1000
+
 // Usage reports what was listed.
 func (c Client) Usage(ctx context.Context, q UsageQuery) (Usage, error) {
 	if !q.From.Equal(q.From.Truncate(time.Hour)) || q.To != nil && (!q.To.Equal(q.To.Truncate(time.Hour)) || !q.To.After(q.From)) {
 		return Usage{}, refuse(connect.CodeInvalidArgument, "from and to must be whole hours of UTC, such as 2027-01-05T09:00:00Z, and from must be the earlier")
 	}
-	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: q.Account, Name: q.Channel, After: q.After, Limit: q.Limit, Usage: true})
-	usage, totalMs := Usage{Channels: []ChannelUsage{}, Next: listed.GetNext()}, uint64(0)
-	for i, channel := range listed.GetChannels() {
-		part, ms := q.sum(listed.Activities[i].Usage)
-		part.Channel, part.Account = channel.Name, channel.Account
-		usage.Channels, usage.Price, totalMs = append(usage.Channels, part), usage.Price+part.Price, totalMs+ms
+	usage, totalMs := Usage{Channels: []ChannelUsage{}, Next: q.After}, uint64(0)
+	for left := cmp.Or(q.Limit, math.MaxUint32); left > 0; left -= min(left, usageChannelsPerCall) {
+		listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: q.Account, Name: q.Channel, After: usage.Next, Limit: min(left, usageChannelsPerCall), Usage: true})
+		if err != nil {
+			return Usage{}, err
+		}
+		for i, channel := range listed.Channels {
+			part, ms := q.sum(listed.Activities[i].Usage)
+			part.Channel, part.Account = channel.Name, channel.Account
+			usage.Channels, usage.Price, totalMs = append(usage.Channels, part), usage.Price+part.Price, totalMs+ms
+		}
+		if usage.Next = listed.Next; usage.Next == "" {
+			break
+		}
 	}
 	usage.Seconds = seconds(totalMs)
-	return usage, err
+	return usage, nil
 }
 
 func (q UsageQuery) sum(hours []*pb.Activity_Usage) (sum ChannelUsage, ms uint64) {

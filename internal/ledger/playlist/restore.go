@@ -6,7 +6,11 @@ import "slices"
 // They are not commands, so they are only for a machine that no node is running.
 
 // CatchUp tells the group what the webhook has last taken of a channel, or that it has taken a conviction.
-func (m *Machine) CatchUp(t Told) { m.catchUp(t, &Outcome{}) }
+func (m *Machine) CatchUp(t Told) {
+	// A broadcast that has ended since is marked as silent for OffAir, and a new group's clock may not reach back so far.
+	m.now = max(m.now, Time(0).Add(OffAir))
+	m.catchUp(t, &Outcome{})
+}
 
 // RaiseUsage brings a channel's total for an hour up to the one that it had later.
 func (m *Machine) RaiseUsage(name string, total Usage) {

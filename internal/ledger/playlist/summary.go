@@ -46,11 +46,13 @@ func (m *Machine) Summaries() []Summary {
 	return all
 }
 
-// Describe returns one channel's summary and usage. Both are empty if it has never broadcast.
+// Describe returns one channel's summary and usage. The summary is empty if the group knows of no broadcast, as it may not after a restore.
 func (m *Machine) Describe(channel string) (Summary, History) {
 	ch := m.channels[channel]
-	if ch == nil || ch.broadcast.Number == 0 {
+	if ch == nil {
 		return Summary{Channel: channel}, History{}
+	} else if !ch.hasBroadcast() {
+		return Summary{Channel: channel}, ch.usage
 	}
 	return ch.summary(m.now), ch.usage
 }

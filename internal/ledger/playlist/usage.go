@@ -41,6 +41,15 @@ func (h *History) add(u Usage) {
 	}
 }
 
+// Latest is the last of ByHour, but costs no sorting. It is zero if there is none.
+func (h *History) Latest() Usage {
+	hour := h.newest.Hour
+	for _, u := range h.closed {
+		hour = max(hour, u.Hour)
+	}
+	return h.total(hour)
+}
+
 // ByHour returns each hour with any usage once, in order.
 func (h *History) ByHour() (hours []Usage) {
 	all := append([]Usage{h.old, h.newest}, h.closed...)
