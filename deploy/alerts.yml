@@ -74,6 +74,16 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "At this rate, the disk of {{ $labels.instance }} is full within a day."}
+      - alert: TombolaArchivesShareTheLedgersDisks
+        expr: min(tombola_ledger_archive_shares_disk and tombola_ledger_round > 0) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "No ledger node keeps its archive on a second disk. Set `ledger.archive`."}
+      - alert: TombolaBackupOld
+        expr: tombola_ledger_backup_age_seconds > 2 * 3600
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has made no backup for two hours. Its log says why."}
       - alert: TombolaWebhookFailing
         expr: tombola_webhook_failing == 1
         for: 5m
