@@ -33,7 +33,7 @@ ledger:
   # The one port for the API, for gateways and for the other ledger nodes.
   listen: 127.0.0.1:7400
   # A playlist group that writes this many KiB of log a second moves to a leader of its own.
-  # With -1 it is 4096, divided by the playlist groups. The lowest of any node counts.
+  # With -1 it is 4096, divided by the playlist groups, or less once the leader is short of CPU. The lowest of any node counts.
   spread_kb_s: -1
 
 gateway:

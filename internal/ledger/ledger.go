@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
@@ -114,6 +115,10 @@ func run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return s.archive.Run(port) })
 	go s.watchDisk(ctx, cfg.Dir, cfg.archiveDir())
 	go pace.Repeat(ctx, diskInterval, func() { backupAgeGauge.Set(s.archive.Status().BackupAge.Seconds()) })
+	if cfg.SpreadKBS == automatic {
+		var cpu cores.Meter
+		go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
+	}
 	go s.watchEvidence(ctx)
 	go s.forgetChannels(ctx)
 	peers := client.New(network, id)

@@ -299,6 +299,9 @@ func (n *Node) Strangers() (err error) {
 // SetReach says how many gateways the node is in touch with. One that has far fewer than another hands its groups on.
 func (n *Node) SetReach(gateways int) { n.event(func(c *core.Core) { c.SetReach(gateways) }) }
 
+// SetBusy says what share of the node's CPU is in use. One that is full hands groups to nodes that are not.
+func (n *Node) SetBusy(share float64) { n.event(func(c *core.Core) { c.SetBusy(int(100 * share)) }) }
+
 // Status is cheap enough to call for every request.
 func (n *Node) Status(g GroupID) Status { return *n.appliers[g].status.Load() }
 

@@ -84,6 +84,7 @@ type Core struct {
 	writing, next *batch
 	disk          diskSpeed
 	congestion    congestion
+	cpu           cpuUse
 }
 
 type peer struct {
@@ -99,7 +100,8 @@ type peer struct {
 	congested         bool
 	followed          uint64
 	spreadRate, reach int
-	writeTicks        int
+	writeTicks, busy  int
+	trips             roundTrips
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -157,6 +159,7 @@ func (c *Core) Tick() {
 	}
 	c.tickReach()
 	c.tickDisk()
+	c.tickCPU()
 	for _, g := range c.groups {
 		g.tick()
 	}
@@ -170,8 +173,8 @@ func (c *Core) greet() {
 	}
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
-		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: committed,
-		Congested: c.congested(),
+		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: committed,
+		Congested: c.congested(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(),
 	}
 }
 
@@ -300,7 +303,8 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
-	p.congested = hello.Congested
+	p.congested, p.busy = hello.Congested, int(hello.Busy)
+	c.timeRoundTrip(p, hello)
 	c.want(hello.Wanted)
 	for i, committed := range hello.Committed[:min(len(hello.Committed), len(c.groups))] {
 		c.groups[i].hearOfCommit(committed)

@@ -55,6 +55,20 @@ type Hello struct {
 	Committed []EntryID
 	// Congested says that its link was full when it last led.
 	Congested bool
+	// Busy is the percentage of its CPU that is in use.
+	Busy uint8
+	// Tick is its count of them. Echoes let each peer time the round trip.
+	Tick   uint64
+	Echoes []Echo
+}
+
+// An Echo is the Tick of a peer's last hello, plus the ticks for which its receiver has had it.
+type Echo struct{ Peer, Tick uint64 }
+
+// Fields implements canon.Value.
+func (e *Echo) Fields(c *canon.Codec) {
+	canon.U64(c, &e.Peer)
+	canon.U64(c, &e.Tick)
 }
 
 // Fields implements canon.Value.
@@ -69,6 +83,9 @@ func (h *Hello) Fields(c *canon.Codec) {
 	c.Bool(&h.Blank)
 	canon.List(c, &h.Committed, MaxGroups)
 	c.Bool(&h.Congested)
+	canon.U8(c, &h.Busy)
+	canon.U64(c, &h.Tick)
+	canon.List(c, &h.Echoes, 2*MaxMembers)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

@@ -26,7 +26,7 @@ func (l *load) tick() {
 // candidates returns the members in the order in which they should lead the group, as its leader sees it.
 func (g *group) candidates() []Member {
 	members, load := g.ranked(), g.lead.load
-	own := int(g.id) % len(members)
+	own := g.ownPlace(members)
 	limit := g.core.leastSpreadRate()
 	busy := load.rate >= limit
 	if members[own].Name == g.core.name {
@@ -38,9 +38,12 @@ func (g *group) candidates() []Member {
 	return slices.Concat(members[own:], members[:own])
 }
 
+// ownPlace returns which of the ranked members leads the group when it is busy.
+func (g *group) ownPlace(members []Member) int { return int(g.id) % len(members) }
+
 // leastSpreadRate is the lowest of all members', so that unlike machines do not pass a group back and forth.
 func (c *Core) leastSpreadRate() int {
-	least := c.spreadRate
+	least := c.ownSpreadRate()
 	for _, m := range c.wanted.Members {
 		if p := c.peers[idOf(m.Name)]; p != nil && c.alive(p) {
 			least = min(least, p.spreadRate)

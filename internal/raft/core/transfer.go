@@ -65,7 +65,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		if p == nil || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
 			continue
 		}
-		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && !c.outrun(p) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
+		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && !c.outrun(p) && !c.tooSlow(p) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
 			return id
 		}
 		if leaving && pr.Match > best {

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestScriptANodeWhoseLinkWasFullIsTriedAgainEverLater(t *testing.T) {
@@ -72,24 +70,24 @@ func TestScriptALinkThatIsOnlySlowOrFullInBurstsKeepsTheLead(t *testing.T) {
 }
 
 func TestScriptGroupsAreNotHandedAgainAndAgainToAFollowerWhoseLinkIsFull(t *testing.T) {
-	const symptom = "the groups keep moving"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	script(t, 3, func(w *world, hosts []*host) {
-		hosts[0].crash()
-		w.await("the next member's lead", hosts[1].leadsAll)
-		// Something else fills its link, whether or not it leads.
-		w.network.withhold = func(from, to *host, data []byte) bool {
-			if from == hosts[0] {
-				w.after(380*time.Millisecond, func() { w.deliver(from, to, data) })
+	for _, queue := range []time.Duration{250, 300, 340, 380, 420, 600} {
+		script(t, 3, func(w *world, hosts []*host) {
+			hosts[0].crash()
+			w.await("the next member's lead", hosts[1].leadsAll)
+			// Something else fills its link, whether or not it leads.
+			w.network.withhold = func(from, to *host, data []byte) bool {
+				if from == hosts[0] {
+					w.after(queue*time.Millisecond, func() { w.deliver(from, to, data) })
+				}
+				return from == hosts[0]
 			}
-			return from == hosts[0]
-		}
-		hosts[0].start()
-		w.keepWriting(30 * time.Second)
-		terms := w.keepWriting(time.Minute)
-		require(terms == 0, "%s: %d elections in a minute", symptom, terms)
-		w.network.withhold = nil
-	})
+			hosts[0].start()
+			w.keepWriting(30 * time.Second)
+			terms := w.keepWriting(time.Minute)
+			require(terms == 0, "the groups keep moving: %d elections in a minute, behind %d ms", terms, queue)
+			w.network.withhold = nil
+			w.runFor(15 * time.Second)
+			require(hosts[0].leadsAll(), "the groups did not go back once the link was free")
+		})
+	}
 }

@@ -156,3 +156,32 @@ func TestScriptOnlyANodeThatGatewaysReachLeads(t *testing.T) {
 		w.await("the groups' return", hosts[0].leadsAll)
 	})
 }
+
+func TestScriptALeaderThatIsShortOfCPUSpreadsItsGroups(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		// The rate is far below the one that is set.
+		write := func(commandBytes int, d time.Duration, busy ...int) (terms uint64) {
+			before := hosts[0].status[1].Term
+			for range d / (100 * time.Millisecond) {
+				for i, h := range hosts {
+					if h.do(func(c *core.Core) { c.SetBusy(busy[i]) }); h.status[1].Leading {
+						w.propose(h, 1, make([]byte, commandBytes), ignore)
+					}
+				}
+				w.runFor(100 * time.Millisecond)
+			}
+			return hosts[0].status[1].Term - before
+		}
+		require(write(1000, 10*time.Second, 60, 15, 15) == 0, "a node with CPU to spare spread its groups")
+		require(write(1000, 10*time.Second, 95, 95, 95) == 0, "the groups moved, though no node was better off")
+		write(1000, 7*time.Second, 90, 20, 20)
+		require(hosts[1].status[1].Leading && hosts[0].status[0].Leading, "the group did not move, or the money group did")
+		require(write(1000, 2*time.Minute, 40, 40, 20) == 0, "it went back, though its load was the same")
+		write(200, 8*time.Second, 40, 40, 20)
+		require(hosts[0].leadsAll(), "it did not go back once it was quiet")
+		write(1000, 8*time.Second, 40, 40, 20)
+		require(hosts[1].status[1].Leading, "the first node had to be full again")
+		write(1000, 70*time.Second, 20, 20, 10)
+		require(hosts[0].leadsAll(), "it did not go back, though one node could do it all")
+	})
+}
