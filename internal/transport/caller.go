@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -117,7 +118,7 @@ func (l *callLink) take(id uint64) chan reply {
 func (c *Caller) RoundTrip(request *http.Request) (*http.Response, error) {
 	defer request.Body.Close()
 	body, err := io.ReadAll(request.Body)
-	if err != nil {
+	if err = cmp.Or(err, request.Context().Err()); err != nil {
 		return nil, err
 	}
 	ctx, l := request.Context(), c.link(request.URL.Host)

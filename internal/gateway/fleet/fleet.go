@@ -246,6 +246,9 @@ func (f *Fleet) Apply(update registry.Update) {
 			f.config.Events.Convicted(proof.Key(w.GetKey()), w.GetOperator(), w.GetOverturned())
 		}
 	}
+	if len(update.GetGateways()) > 0 {
+		f.SetGateways(len(f.config.Registry.Gateways()))
+	}
 	f.docket.Hear(update.GetDisputes())
 	f.reach.Store(update.GetRules().GetGatewaysPerWorker())
 	f.Advance(ticket.Round(update.GetRound()), update.GetAccounts())

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -19,6 +20,9 @@ import (
 const (
 	// Books that are wanted ahead of need are bought together this often, and tickets lodged, unless a segment waits for either.
 	batchEvery = 100 * time.Millisecond
+	// For each gatewaysPerBatch gateways in the network, lodging waits one batchEvery, up to mostBatches. So all of them together lodge about
+	// 200 times a second. A segment's tickets are issued as it begins, so they are still lodged long before it is listed.
+	gatewaysPerBatch, mostBatches = 20, 5
 	// patience rides out an election, and leaves time to try another gateway.
 	patience = 2 * time.Second
 	// A poor account keeps this many ends of books for cheaper jobs, since a closed one is locked until its draw.
@@ -71,7 +75,7 @@ type Payer struct {
 func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Source, lowFunds func(account string, none bool)) *Payer {
 	return &Payer{
 		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,
-		buying: errand{make(chan struct{}, 1), make(chan struct{})}, lodging: errand{make(chan struct{}, 1), make(chan struct{})},
+		buying: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, lodging: errand{now: make(chan struct{}, 1), ran: make(chan struct{})},
 		accounts: map[string]*account{}, books: map[ticket.BookID]*book{}, unsaid: map[*book][]*v1.Slice{}, tallies: map[proof.Key]*v1.Tally{},
 	}
 }
@@ -81,6 +85,13 @@ type errand struct {
 	now chan struct{}
 	// ran is closed when the next run ends. The payer's lock guards it.
 	ran chan struct{}
+	// batches is its interval in multiples of batchEvery, if it is above 1.
+	batches atomic.Int64
+}
+
+// SetGateways says how many the network has.
+func (p *Payer) SetGateways(count int) {
+	p.lodging.batches.Store(int64(min(count/gatewaysPerBatch, mostBatches)))
 }
 
 // Run buys books and lodges tickets until ctx ends.
@@ -94,8 +105,9 @@ func (p *Payer) Run(ctx context.Context) {
 func (p *Payer) repeat(ctx context.Context, e *errand, run func(context.Context) error, refused string, rest time.Duration) {
 	for ctx.Err() == nil {
 		select {
-		case <-time.After(pace.Until(batchEvery)):
+		case <-time.After(pace.Until(time.Duration(max(e.batches.Load(), 1)) * batchEvery)):
 		case <-e.now:
+		case <-ctx.Done():
 		}
 		p.mu.Lock()
 		if err := run(ctx); err != nil && ctx.Err() == nil {

@@ -29,7 +29,7 @@ type Client struct {
 	tombolav1connect.LedgerServiceClient
 	transport *http.Transport
 	network   *identity.Network
-	// caller is set for a gateway.
+	// caller is set for a key with a role.
 	caller *transport.Caller
 }
 
@@ -51,10 +51,12 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	}
 	h2.Protocols.SetHTTP2(true)
 	c, calls := &Client{transport: h2, network: network}, http.RoundTripper(h2)
-	// Gateways make most of the ledger's calls, and all to one node.
-	if id.Certificate != nil && id.Certificate.Role == proof.RoleGateway {
+	if id.Certificate != nil {
 		c.caller = transport.NewCaller(id.ClientTLS(network.Key, proof.RoleLedger, transport.CallProtocol))
-		calls = c.caller
+		// Gateways make most of the ledger's calls, and all to one node.
+		if id.Certificate.Role == proof.RoleGateway {
+			calls = c.caller
+		}
 	}
 	// An order of its own spreads a fleet's polls over the nodes, also after a rolling restart.
 	seed := maphash.MakeSeed()
