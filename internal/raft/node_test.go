@@ -139,7 +139,7 @@ func TestOnlyLedgerNodesMayReplicate(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1).start()
 		protocol, gateway := c.hosts[0].Protocol(), identity.Issue(c.signer, proof.RoleGateway, "B")
-		conn, err := transport.Dial(t.Context(), c.hosts[0].Address, gateway.ClientTLS(c.network.Key, proof.RoleLedger, protocol.Name), protocol.Limits)
+		conn, err := transport.Dial(t.Context(), c.hosts[0].Address, gateway.ClientTLS(c.network.Key, proof.RoleLedger, protocol.Family.Names()...), protocol.Limits)
 		require.NoError(t, err)
 		defer conn.Close()
 		_ = conn.Send(1, nil) // The node may have closed the link already.
