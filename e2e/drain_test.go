@@ -156,7 +156,11 @@ func TestADrainingGatewaySendsEncodersToAnother(t *testing.T) {
 	text, _ := io.ReadAll(answer.Body)
 	answer.Body.Close()
 	require.Equal(t, http.StatusOK, answer.StatusCode, "%s", text)
-	require.NotContains(t, leaving.URL(), answer.Request.URL.Host, "the upload was redirected")
+	require.Contains(t, leaving.URL(), answer.Request.URL.Host, "ffmpeg follows no redirect")
+	heir, err := answer.Location()
+	require.NoError(t, err)
+	require.NotContains(t, leaving.URL(), heir.Host)
+	require.Len(t, n.viewer(upload.Name).await(stays, "240p", 1), 1)
 	balanced.leave()
 	require.NoError(t, <-stopped)
 

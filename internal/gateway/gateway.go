@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -41,6 +42,7 @@ type gateway struct {
 	cores   cores.Governor
 	memory  *budget.Budget
 	intake  *ingest.Server
+	uploads *upload.Server
 }
 
 func open(config Config) (*gateway, error) {
@@ -121,6 +123,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
+	g.uploads = upload.New(g.intake, g.id.Certificate.Name, g.Playlists, peers.NewForwarder(g.Peers))
 	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
 	g.apply(first)

@@ -17,11 +17,11 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/web"
 )
@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
-		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels, g.Awake)
+		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels, g.Awake), g.uploads.Forwarded)
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
@@ -89,8 +89,7 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, ports ports) error {
-	uploads := upload.New(g.intake)
-	defer g.serveHTTP(ports, g.routes(uploads))()
+	defer g.serveHTTP(ports, g.routes())()
 	encoders, ctx := errgroup.WithContext(ctx)
 	for _, l := range []net.Listener{ports.rtmp, ports.rtmps} {
 		if l != nil {
@@ -112,21 +111,23 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	g.Peers.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	undrained, err := uploads.Drain(ctx), encoders.Wait()
+	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
 	var last errgroup.Group
 	if g.Drain(ctx) == nil {
 		last.Go(func() error { return g.Store.Drain(ctx) })
 		last.Go(func() error { return g.Fleet.CloseBooks(ctx) })
 	}
-	if err := errors.Join(undrained, last.Wait(), ctx.Err()); err != nil {
+	undrained = errors.Join(undrained, last.Wait())
+	g.uploads.AwaitAnswers(ctx)
+	if err := errors.Join(undrained, ctx.Err()); err != nil {
 		slog.Warn("the gateway stopped before it had drained", "error", err)
 	}
 	return err
 }
 
-func (g *gateway) routes(uploads http.Handler) http.Handler {
+func (g *gateway) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/live/", uploads)
+	mux.Handle("/live/", g.uploads)
 	mux.Handle("/push/", httppush.New(g.intake))
 	mux.Handle("/hls/", &hls.Handler{
 		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,

@@ -110,14 +110,14 @@ func TestEncodersThatKeepReplacingEachOtherLoseNoneOfTheShow(t *testing.T) {
 	})
 }
 
-func TestASecondSenderWithTheSameNamesIsRefused(t *testing.T) {
+func TestASecondSenderWithTheSameNamesIsRefusedUnlessItBeginsAt0(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		var requests sync.WaitGroup
 		for seq := range 9 {
 			u.ok(seq, piece(seq, 2000))
 			if time.Sleep(time.Second); seq >= 3 && seq < 8 {
 				requests.Go(func() {
-					w := u.put(seq-3, piece(100+seq, 2000))
+					w := u.put(seq-2, piece(100+seq, 2000))
 					assert.Equal(u.t, http.StatusConflict, w.Code)
 					assert.Contains(u.t, w.Body.String(), "from another")
 				})
@@ -126,6 +126,14 @@ func TestASecondSenderWithTheSameNamesIsRefused(t *testing.T) {
 		}
 		requests.Wait()
 		assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
+
+		for seq := range 5 {
+			u.ok(seq, piece(200+seq, 2000))
+			time.Sleep(time.Second)
+			u.refused(9+seq, http.StatusConflict)
+			time.Sleep(time.Second)
+		}
+		assert.Equal(u.t, []int{200, 201, 202, 203, 204}, u.order()[9:])
 	})
 }
 

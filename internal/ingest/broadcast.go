@@ -18,7 +18,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -60,6 +59,7 @@ type Broadcast struct {
 	held *budget.Hold
 
 	pace    *rate.Limiter
+	excuse  excuse
 	slots   chan struct{}
 	flights sync.WaitGroup
 	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
@@ -81,13 +81,7 @@ type Broadcast struct {
 	// realTime says that the segment which ended at lastCut took about its own duration to arrive.
 	realTime bool
 	lastCut  time.Time
-	// uploaded is when the last byte came of the upload that is being cut, if any, and uploadedBefore of the one before.
-	uploaded, uploadedBefore time.Time
-	// upload is the newest that has been added, if any, and uploadUnread how long that lay unread.
-	upload       segment.Upload
-	uploadUnread time.Duration
-	// onFlight, if set, is told of each segment as it ends.
-	onFlight func(*Flight)
+	upload   uploadFeed
 	// trouble is the newest cause that the encoder has not been told of.
 	trouble atomic.Pointer[error]
 
@@ -107,6 +101,16 @@ type Broadcast struct {
 
 // Begin authorizes an encoder. Its broadcast takes the place of any other on the channel with its first segment.
 func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
+	return s.begin(ctx, r, func(b *Broadcast) error {
+		if r.Protocol != ProtocolHTTP {
+			return nil
+		}
+		return b.goOnAir(Start{Unread: s.Unread(r.Came)}) // An upload has been read already.
+	})
+}
+
+// begin makes a broadcast, which prepare may put on air.
+func (s *Server) begin(ctx context.Context, r Request, prepare func(*Broadcast) error) (*Broadcast, error) {
 	channel, err := s.Pipeline.Authorize(ctx, r)
 	if err != nil {
 		return nil, err
@@ -124,13 +128,11 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 		return nil, err
 	}
 	b.ctx, b.stop = context.WithCancelCause(ctx)
-	// An upload has been read already, and the playlist must say first whether it is a retry.
-	if r.Protocol == ProtocolHTTP {
-		if err := b.goOnAir(Start{Unread: s.Unread(r.Came)}); err != nil {
-			b.stop(err)
-			b.held.Release()
-			return nil, err
-		}
+	b.excuse.slept = r.Came.slept
+	if err := prepare(b); err != nil {
+		b.stop(err)
+		b.held.Release()
+		return nil, err
 	}
 	b.idle = s.newIdleTimer(func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.
@@ -257,6 +259,9 @@ func (b *Broadcast) Finish() error {
 		})
 		cause = cmp.Or(cause, undecodable)
 	}
+	if errors.Is(cause, ErrReleased) {
+		cause = nil
+	}
 	if b.onAir {
 		broadcasts.WithLabelValues(b.request.Protocol).Dec()
 	} else if cause != nil {
@@ -270,7 +275,7 @@ func (b *Broadcast) Finish() error {
 	if errors.Is(cause, ErrMalformed) || OutOfMemory(cause) {
 		countRefusal(cause)
 	}
-	if errors.Is(cause, playlist.ErrFenced) {
+	if LostPosition(cause) {
 		b.log.Warn("broadcast broke off", "cause", cause) // The status is now its successor's.
 	} else {
 		s.Troubles.note(b.channel, cause, "broadcast broke off", "protocol", b.request.Protocol, "remote", b.request.Remote)

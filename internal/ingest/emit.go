@@ -71,6 +71,7 @@ func (b *Broadcast) mayLeaveEarly() bool {
 }
 
 func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
+	b.upload.describe(false)
 	switch cause := context.Cause(b.ctx); {
 	// A segment that has its position may still be ended. The playlist says whether that has gone to the next broadcast.
 	case errors.Is(cause, playlist.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
@@ -98,7 +99,7 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 	b.idle.Stop()
 	defer b.expectMore()
-	cost := int(max(c.Header.NominalMs, minCostMs))
+	cost := b.excuse.discount(int(max(c.Header.NominalMs, minCostMs)), b.server.present(), b.realTime)
 	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
 	if p := b.request.Protocol; (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
 		b.server.Report(b.channel, errAhead)
@@ -115,7 +116,8 @@ func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
-	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header, upload: b.upload}
+	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
+	f.part, f.noted = b.upload.newPart(), b.upload.resumed
 	date, setBack := b.clock.date(arrived.UnixMilli()-int64(c.Ms), !c.Header.Discontinuity)
 	// A playlist's dates can go back only at a discontinuity.
 	f.header.Channel, f.header.Time, f.header.Discontinuity = b.channel, date, f.header.Discontinuity || setBack
@@ -204,7 +206,7 @@ func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
 	f.unread = unread
 	b.unanswered.Sent(f.name(), ingested)
-	end := segment.Trailer{Ingested: ingested, BeganIn: b.upload, Upload: b.upload}
+	end := segment.Trailer{Ingested: ingested}
 	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}
 	return end
 }
@@ -217,12 +219,12 @@ func inRealTime(took, length time.Duration) bool { return took >= length*3/4 }
 func (b *Broadcast) ingested(length time.Duration) (_ time.Time, unread time.Duration) {
 	now := b.server.present()
 	switch unread = b.backlog.end(now, length); {
-	case b.uploaded.IsZero():
+	case b.upload.arrived.IsZero():
 		return now.At.Add(-unread), unread
 	case b.due.After(now.At):
 		return now.At, 0
 	}
-	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare), b.uploadUnread
+	return slices.MaxFunc([]time.Time{b.upload.arrived, b.due}, time.Time.Compare), b.upload.unread
 }
 
 // seal tells a flight that its stream has ended.
@@ -231,9 +233,7 @@ func (b *Broadcast) seal(f *Flight) {
 	close(f.ended)
 	timeOut := f.timeOut // The timer must not keep the stream.
 	time.AfterFunc(callTimeout, func() { timeOut(context.DeadlineExceeded) })
-	if b.onFlight != nil {
-		b.onFlight(f)
-	}
+	b.upload.ended(f)
 }
 
 // abandon aborts a segment that has begun and cannot be ended.

@@ -29,7 +29,7 @@ type Flight struct {
 
 	// number counts the broadcast's segments from 1.
 	number int
-	upload segment.Upload
+	part   *uploadPart
 	stream *segment.Stream
 	memory *budget.Hold
 	// ended is closed when the stream is. timeOut ends the calls for it.
@@ -86,6 +86,7 @@ func (f *Flight) name() *proof.Source {
 func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	f.Result, f.Err = b.offer(ctx, f)
 	switch {
+	case f.part != nil: // An upload never moves to another position.
 	case errors.Is(f.Err, playlist.ErrTooFarAhead), errors.Is(f.Err, playlist.ErrUnknownChannel):
 		f.Err = b.restart(ctx, f)
 	case errors.Is(f.Err, playlist.ErrFenced) && !f.accepted.Load() && b.leftBehind(f):
@@ -97,7 +98,7 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 		f.Result, f.Err = b.offer(ctx, f)
 	}
 	f.Broadcast, f.Position, f.Opened = f.header.Broadcast, f.header.Position, f.accepted.Load() || f.Err == nil
-	if !fatal(f.Err) {
+	if !f.fatal(f.Err) {
 		<-f.ended
 	}
 	if f.Err == nil {
@@ -176,7 +177,10 @@ func MayBeNoted(err error) bool {
 }
 
 // fatal reports whether a refusal ends the broadcast.
-func fatal(err error) bool {
+func (f *Flight) fatal(err error) bool {
+	if f.part != nil && LostPosition(err) {
+		return true
+	}
 	return errors.Is(err, playlist.ErrFenced) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrMalformed) || errors.Is(err, ErrSentAway)
 }
 
@@ -228,7 +232,7 @@ func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 	switch {
 	case src.Broadcast != b.current.Number:
 		return false
-	case fatal(err):
+	case f.fatal(err):
 		b.tell(err)
 		b.stop(err)
 		return false

@@ -3,13 +3,17 @@ package ingest_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,6 +25,8 @@ type group struct {
 	machine *playlist.Machine
 	born    time.Time
 	orders  uint64
+	// servers has each gateway's *upload.Server, by its name.
+	servers sync.Map
 }
 
 func newGroup(p *pipeline) *group {
@@ -49,13 +55,9 @@ func (m member) apply(cmd *pb.Command, at time.Time) (playlist.Result, error) {
 	}
 	r := m.machine.Apply(&pb.Batch{Elapsed: now, Commands: []*pb.Command{cmd}}).Results[0]
 	switch {
-	case r.Refusal == playlist.ErrOnItsWay:
-		return r, errors.Join(ingest.ErrUnavailable, r.Refusal)
 	case r.Refusal != 0:
 		return r, r.Refusal
-	case r.Listed != nil:
-		return r, r.Listed
-	case cmd.GetStart() != nil && r.Behind == 0, cmd.GetBar() != nil:
+	case cmd.GetStart() != nil, cmd.GetBar() != nil:
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.current = r.Broadcast
@@ -77,31 +79,34 @@ func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 		return m.pipeline.Start(ctx, s)
 	}
 	time.Sleep(m.startTakes)
-	sender := &pb.Sender{Follows: s.Follows, UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds())}
-	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()[:1]), Sender: sender, File: s.File.Proto()}
-	cmd := &pb.Command{Op: &pb.Command_Start{Start: start}}
-	r, err := m.apply(cmd, s.Came.At)
-	if cmd.Displaces = r.Behind; r.Behind != 0 { // The leader would ask that gateway first.
-		r, err = m.apply(cmd, s.Came.At)
-	}
+	r, err := m.apply(startCommand(s), s.Came.At)
 	return r.Broadcast, err
 }
 
-func (m member) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	result, err := m.pipeline.Submit(ctx, s)
-	if err != nil || s.Upload.Sum == 0 {
-		return result, err
-	}
-	decide := &pb.Decide{Segment: segmentOf(s, proof.Hash{1}), Checked: true}
-	if !result.Gap {
-		decide.Listing = &pb.Listing{Renditions: []*pb.Rendition{{Name: proof.DefaultLadder()[0].Name}}}
-	}
-	_, _ = m.apply(&pb.Command{Op: &pb.Command_Decide{Decide: decide}}, time.Now())
-	return result, nil
+func startCommand(s ingest.Start) *pb.Command {
+	sender := &pb.Sender{Follows: s.Follows, UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds())}
+	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()[:1]), Sender: sender, UploadEpoch: s.UploadEpoch}
+	return &pb.Command{Op: &pb.Command_Start{Start: start}}
 }
 
-func segmentOf(s ingest.Segment, digest proof.Hash) *pb.Segment {
-	return &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest[:], DurationMs: 2000, Upload: playlist.Upload(s.Upload).Proto()}
+// Submit lists an upload only if the group gives it its position.
+func (m member) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	if s.UploadPart() == nil {
+		return m.pipeline.Submit(ctx, s)
+	}
+	return m.submitWith(ctx, s, func() error {
+		decide := &pb.Decide{Segment: m.segmentOf(s), Checked: true}
+		if m.gap == "" {
+			decide.Listing = &pb.Listing{Renditions: []*pb.Rendition{{Name: proof.DefaultLadder()[0].Name}}}
+		}
+		_, err := m.apply(&pb.Command{Op: &pb.Command_Decide{Decide: decide}}, time.Now())
+		return err
+	})
+}
+
+func (m member) segmentOf(s ingest.Segment) *pb.Segment {
+	digest := proof.Sum(fmt.Append(nil, m.clock, s.Header))
+	return &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest[:], DurationMs: 2000, Part: s.UploadPart().Proto()}
 }
 
 func (m member) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
@@ -111,22 +116,45 @@ func (m member) End(ctx context.Context, channel string, broadcast uint64, next 
 	return m.pipeline.End(ctx, channel, broadcast, next)
 }
 
-func (m member) RecordUpload(_ context.Context, _ string, broadcast uint64, u segment.Upload, hash uint64, segments int) error {
-	_, err := m.apply(&pb.Command{Op: &pb.Command_Uploaded{Uploaded: &pb.Uploaded{Broadcast: broadcast, Upload: playlist.Upload(u).Proto(), Hash: hash, Segments: uint32(segments)}}}, time.Now())
-	return err
+func (m member) ClaimUploads(_ context.Context, _ string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	r, err := m.apply(&pb.Command{Op: &pb.Command_UploadClaim{UploadClaim: claim.Proto()}}, time.Now())
+	return r.Uploads, err
 }
 
-func (m member) AttributeUpload(_ context.Context, _ string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
-	r, err := m.apply(&pb.Command{Op: &pb.Command_Attribute{Attribute: &pb.Attribute{File: f.Proto()}}}, came)
-	return r.Attribution, err
+func (member) Heir(context.Context, string) (name, url string) { return "", "" }
+
+func (m member) Forward(name string, r *http.Request) (*http.Response, error) {
+	owner, alive := m.servers.Load(name)
+	if !alive {
+		return nil, io.ErrClosedPipe
+	}
+	w := httptest.NewRecorder()
+	owner.(*upload.Server).Forwarded.ServeHTTP(w, r)
+	return w.Result(), nil
 }
 
-func (m member) AttributeEnd(_ context.Context, _ string, last uint64, name uint32, came time.Time) error {
-	_, err := m.apply(&pb.Command{Op: &pb.Command_Attribute{Attribute: &pb.Attribute{Closing: true, File: &pb.File{Upload: &pb.Upload{Number: last, Sum: 1}, Name: name}}}}, came)
-	return err
+// A gateway is a member, or stands in for some of one's methods.
+type gateway interface {
+	ingest.Pipeline
+	upload.Group
+	upload.Gateways
+	join(*upload.Server)
+	name() string
 }
 
-func (m member) EndUploads(_ context.Context, _ string, last int64) error {
-	_, err := m.apply(&pb.Command{Op: &pb.Command_Finish{Finish: &pb.Finish{Last: &pb.Upload{Number: uint64(last), Sum: 1}}}}, time.Now())
-	return err
+func (m member) name() string          { return fmt.Sprint("g", m.clock) }
+func (m member) join(s *upload.Server) { m.servers.Store(m.name(), s) }
+
+// serve returns the upload server of a gateway, which the group's others can forward to.
+func serve(g gateway) *upload.Server { return serveAt(ingest.NewServer(g), g) }
+
+func serveAt(intake *ingest.Server, g gateway) *upload.Server {
+	s := upload.New(intake, g.name(), g, g)
+	g.join(s)
+	return s
+}
+
+// alone returns an upload server with a group of its own, whatever its intake's pipeline is.
+func alone(intake *ingest.Server) *upload.Server {
+	return serveAt(intake, member{newGroup(new(pipeline)), 1})
 }

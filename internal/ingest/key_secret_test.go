@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
@@ -26,7 +25,7 @@ func TestAnUploadToARealHTTPSPortIsNeverRedirectedToPlainHTTP(t *testing.T) {
 	for elsewhere, location := range map[string]string{"http://roomy.test": "", "https://roomy.test": "https://roomy.test" + path} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		server := &http.Server{Handler: routes(upload.New(ingest.NewServer(&referrer{url: elsewhere}))), Protocols: new(http.Protocols), ErrorLog: crash.ServerLog()}
+		server := &http.Server{Handler: routes(alone(ingest.NewServer(&referrer{url: elsewhere}))), Protocols: new(http.Protocols), ErrorLog: crash.ServerLog()}
 		server.Protocols.SetHTTP1(true)
 		server.Protocols.SetUnencryptedHTTP2(true)
 		connlimit.BoundRequests(server)
@@ -56,7 +55,7 @@ func TestACauseThatIsKeptHoldsNoStreamKey(t *testing.T) {
 		strings.Repeat("-", 360) + issued, // The cause is cut inside it.
 	} {
 		server := ingest.NewServer(&pipeline{})
-		u := &uploads{server: upload.New(server)}
+		u := &uploads{server: alone(server)}
 		require.Equal(t, http.StatusBadRequest, u.request(http.MethodPut, (&url.URL{Path: "/live/" + key + "/" + name}).String(), nil).Code)
 		cause := server.Troubles.Recent()["show"].Cause
 		require.Contains(t, cause, "malformed name")

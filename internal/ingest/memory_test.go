@@ -13,7 +13,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -23,7 +22,8 @@ import (
 func TestWhatDoesNotFitIsRefusedAndAllMemoryComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, p := budget.New(16<<20), &pipeline{}
-		u := &uploads{pipeline: p, t: t, server: upload.New(ingest.NewServerWithin(p, memory))}
+		gateway := member{newGroup(p), 1}
+		u := &uploads{pipeline: p, t: t, server: serveAt(ingest.NewServerWithin(gateway, memory), gateway)}
 		large, _ := filler.Source(1, 1, 10<<20, 2000)
 		for seq := range 5 {
 			require.Equal(t, http.StatusOK, u.put(seq, piece(seq, 2000), "Accept", "multipart/mixed").Code)

@@ -14,11 +14,8 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
-	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAnUploadAgesWhileItWaitsForASlowOneBeforeIt(t *testing.T) {
@@ -91,11 +88,11 @@ func (p *paused) wake(ctx context.Context) error {
 	}
 }
 
-func (p *paused) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
+func (p *paused) ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
 	if err := p.wake(ctx); err != nil {
-		return playlist.Attribution{}, err
+		return nil, err
 	}
-	return p.member.AttributeUpload(ctx, channel, f, came)
+	return p.member.ClaimUploads(ctx, channel, claim)
 }
 
 func (p *paused) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
@@ -116,7 +113,7 @@ func TestUploadsThatTakeTurnsAtGatewaysLoseNothingInAPauseOfTheLedger(t *testing
 			var pauses []*paused
 			for clock := range uint64(3) {
 				pauses = append(pauses, &paused{member: member{u.group, clock + 1}})
-				gateways = append(gateways, &uploads{t: u.t, server: upload.New(ingest.NewServer(pauses[clock]))})
+				gateways = append(gateways, &uploads{t: u.t, server: serve(pauses[clock])})
 				defer func() { assert.NoError(u.t, gateways[clock].server.Drain(context.Background())) }()
 			}
 			var requests sync.WaitGroup
@@ -188,7 +185,7 @@ func TestASecondSenderStaysOutThroughAnOutageOfTheLedger(t *testing.T) {
 		for _, outage := range []time.Duration{3100 * time.Millisecond, 4600 * time.Millisecond, 7 * time.Second} {
 			withUploads(t, func(u *uploads) {
 				p := &paused{member: member{u.group, 1}}
-				u.server.Pipeline = p
+				u.server = serve(p)
 				var requests sync.WaitGroup
 				var want []int
 				p.from = time.Now().Add(13500 * time.Millisecond)
@@ -212,21 +209,18 @@ func TestASecondSenderStaysOutThroughAnOutageOfTheLedger(t *testing.T) {
 type dying struct{ member }
 
 func (d dying) Submit(_ context.Context, s ingest.Segment) (ingest.Result, error) {
-	_, _ = d.apply(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: segmentOf(s, proof.Hash{2})}}}, time.Now())
+	_, _ = d.apply(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: d.segmentOf(s)}}}, time.Now())
 	return ingest.Result{}, io.ErrClosedPipe
 }
 
-// See journal/retried-upload-is-new.md.
 func TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline(t *testing.T) {
 	const symptom = "the retry has a new 6 s"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	withUploads(t, func(u *uploads) {
-		first := &uploads{t: u.t, server: upload.New(ingest.NewServer(dying{member{u.group, 2}}))}
+		first := &uploads{t: u.t, server: serve(dying{member{u.group, 2}})}
 		defer func() { assert.NoError(u.t, first.server.Drain(context.Background())) }()
 		sent := time.Now()
 		first.refused(0, http.StatusServiceUnavailable)
+		u.group.servers.Delete("g2")
 		time.Sleep(4 * time.Second)
 		u.ok(0, piece(0, 2000))
 		assert.WithinDuration(u.t, sent, u.listed()[0].Ingested, 0, symptom)

@@ -54,8 +54,8 @@ type Request struct {
 	Gone bool
 	// Ends is what the Admitter had counted when it passed the request.
 	Ends uint64
-	// File is the upload that an HTTP broadcast begins with, which is refused if it has a place already.
-	File *playlist.File
+	// UploadEpoch is that of the channel's uploads, if this gateway asks as their owner.
+	UploadEpoch uint64
 	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
 	Session uint64
 }
@@ -85,8 +85,8 @@ type Segment struct {
 	Memory *budget.Hold
 	// Delegated asks the gateway to sign the header and the source. Otherwise it checks them.
 	Delegated bool
-	// Upload is the file that it is a part of, if any.
-	Upload segment.Upload
+	// Upload, if set, says which file it is a part of, or returns nil. Ask again once the stream has ended, since more is known then.
+	Upload func() *playlist.UploadPart
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
 	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.
@@ -95,6 +95,14 @@ type Segment struct {
 	Sole func() bool
 	// Opened is called once the position is leased or open, on any goroutine. A repeat that joins an earlier Submit gets no call.
 	Opened func()
+}
+
+// UploadPart returns nil for a stream's segment.
+func (s *Segment) UploadPart() *playlist.UploadPart {
+	if s.Upload == nil {
+		return nil
+	}
+	return s.Upload()
 }
 
 // Whole is a segment's source once all of it has come.

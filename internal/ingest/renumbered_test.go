@@ -8,18 +8,10 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// See journal/wrapped-numbers-restart.md.
 func TestAnUploaderWhoseNumbersWrapKeepsItsBroadcast(t *testing.T) {
 	const symptom = "it was replaced by itself"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	withUploads(t, func(u *uploads) {
 		const files, wrap = 8, 5
 		for i := range files {
@@ -31,15 +23,11 @@ func TestAnUploaderWhoseNumbersWrapKeepsItsBroadcast(t *testing.T) {
 	})
 }
 
-// See journal/restarted-film-taken-for-retries.md.
 func TestAFilmThatWasReplacedEarlyIsListedWhenItIsSentAgain(t *testing.T) {
 	const symptom = "it was taken for retries"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	listedAgain := func(replacedAfter int) (segments int) {
 		withUploads(t, func(u *uploads) {
-			other := &uploads{t: u.t, server: upload.New(ingest.NewServer(member{u.group, 2}))}
+			other := &uploads{t: u.t, server: serve(member{u.group, 2})}
 			defer func() { assert.NoError(u.t, other.server.Drain(context.Background())) }()
 			play := func(files int, send func(seq int)) {
 				for seq := range files {

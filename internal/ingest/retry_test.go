@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
@@ -109,7 +108,7 @@ func TestAnEncoderMayNumberAfresh(t *testing.T) {
 		{name: "the same long file", last: 300, sameBytes: true},
 		{name: "the same file from 100", first: 100, last: 110, again: 100, sameBytes: true},
 		{name: "the same short file after its end", last: 2, ended: true, sameBytes: true},
-		{name: "after moving here", first: 5, last: 7, sameBytes: true},
+		{name: "after beginning in mid-stream", first: 20, last: 22, sameBytes: true},
 		{name: "from 100 after a pause", first: 150, last: 152, again: 100, pause: 30 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -150,15 +149,16 @@ func TestAnUploadThatUsedUpItsPositionIsNotListedBehindIt(t *testing.T) {
 		u.refusal = ingest.ErrUnavailable
 		u.refused(1, http.StatusServiceUnavailable)
 		u.refusal = nil
-		u.refused(1, http.StatusGone)
+		u.refused(1, http.StatusServiceUnavailable) // The playlist group has not heard of its position yet.
 		u.send(2, 2)
+		u.refused(1, http.StatusGone)
 		assert.Equal(u.t, []int{0, 2}, u.order())
 	})
 }
 
 // A lagging pipeline decides at once, and shows nothing until a later time, as when an earlier position is undecided.
 type lagging struct {
-	*pipeline
+	member
 	shows time.Time
 	// unsure has a segment listed although Submit fails.
 	unsure bool
@@ -166,7 +166,7 @@ type lagging struct {
 
 func (l *lagging) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
 	s.Opened()
-	result, err := l.pipeline.Submit(ctx, s)
+	result, err := l.member.Submit(ctx, s)
 	if l.unsure {
 		return ingest.Result{}, context.DeadlineExceeded
 	}
@@ -190,8 +190,8 @@ func (l *lagging) AwaitListed(ctx context.Context, _ string, _ proof.Position) (
 
 func TestAnUploadIsAnsweredByWhatThePlaylistShows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &lagging{pipeline: &pipeline{}, shows: time.Now().Add(5 * time.Second)}
-		u := &uploads{pipeline: l.pipeline, t: t, server: upload.New(ingest.NewServer(l))}
+		l := &lagging{member: member{newGroup(new(pipeline)), 1}, shows: time.Now().Add(5 * time.Second)}
+		u := &uploads{pipeline: l.pipeline, t: t, server: serve(l)}
 		w := u.put(0, piece(0, 2000))
 		assert.Equal(t, http.StatusOK, w.Code)
 		assert.Equal(t, "listed", w.Header().Get("Tombola-Outcome"))

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -33,7 +32,7 @@ func TestAnUploadWithNoRoomIsRedirectedBeforeItsBodyIsRead(t *testing.T) {
 		"http://roomy.test": {http.StatusTemporaryRedirect, "http://roomy.test" + path, ""},
 		"":                  {http.StatusServiceUnavailable, "", "2"},
 	} {
-		u := &uploads{server: upload.New(ingest.NewServer(&referrer{url: url}))}
+		u := &uploads{server: alone(ingest.NewServer(&referrer{url: url}))}
 		w := u.request(http.MethodPut, path, iotest.ErrReader(errors.New("the body was read")))
 		assert.Equal(t, want.status, w.Code, w.Body)
 		assert.Equal(t, want.location, w.Header().Get("Location"))
@@ -45,7 +44,7 @@ func TestAnUploadWithNoRoomIsRedirectedBeforeItsBodyIsRead(t *testing.T) {
 func TestAnUploadByTLSIsNeverRedirectedToPlainHTTP(t *testing.T) {
 	path := "/live/" + key + "/7.ts"
 	for url, location := range map[string]string{"http://roomy.test": "", "https://roomy.test": "https://roomy.test" + path} {
-		u := &uploads{server: upload.New(ingest.NewServer(&referrer{url: url}))}
+		u := &uploads{server: alone(ingest.NewServer(&referrer{url: url}))}
 		assert.Equal(t, location, u.request(http.MethodPut, "https://full.test"+path, nil).Header().Get("Location"))
 		assert.Equal(t, location, u.request(http.MethodPut, path, nil, "X-Forwarded-Proto", "https").Header().Get("Location"))
 	}

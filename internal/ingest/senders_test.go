@@ -8,14 +8,11 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 func TestARefusedUploadersClosingPlaylistEndsNothing(t *testing.T) {
@@ -69,30 +66,22 @@ func TestFilesBehindARestartedEncodersFirstAreNoRetries(t *testing.T) {
 	})
 }
 
-// A recording pipeline's playlist group has every upload listed, once it is told so.
-type recording struct {
-	member
-	listed *playlist.ListedUpload
-}
+// A forgetful gateway's segments are listed, but it never hears so.
+type forgetful struct{ member }
 
-func (r *recording) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
-	attribution, err := r.member.AttributeUpload(ctx, channel, f, came)
-	if r.listed != nil {
-		err = r.listed
+func (f forgetful) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	if result, err := f.member.Submit(ctx, s); s.UploadPart().File.Number != 5 {
+		return result, err
 	}
-	return attribution, err
+	return ingest.Result{}, io.ErrClosedPipe
 }
 
-func TestAnUploadThatFailedHereAndWasListedElsewhereIsAnsweredAsListed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := &recording{member: member{newGroup(&pipeline{refusal: ingest.ErrUnavailable}), 1}}
-		u := &uploads{pipeline: r.pipeline, t: t, server: upload.New(ingest.NewServer(r))}
+func TestAnUploadThatFailedHereAndIsListedEvenSoIsAnsweredAsListed(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.server = serve(forgetful{member{u.group, 1}})
 		u.refused(5, http.StatusServiceUnavailable)
-		u.refusal = nil
 		u.send(6, 6)
-		r.listed = new(playlist.ListedUpload)
 		u.send(5, 5)
-		assert.Equal(t, []int{6}, u.order())
-		assert.NoError(t, u.server.Drain(t.Context()))
+		assert.Equal(u.t, []int{5, 6}, u.order())
 	})
 }

@@ -171,7 +171,7 @@ func (u *uploads) putLive(seq int, data []byte, err error) int {
 func withWatchedUploads(t *testing.T, test func(*uploads, func() []time.Duration)) {
 	withUploads(t, func(u *uploads) {
 		p, leads := watched()
-		u.pipeline, u.server.Pipeline = p, member{newGroup(p), 1}
+		u.pipeline, u.server = p, serve(member{newGroup(p), 1})
 		test(u, leads)
 	})
 }

@@ -139,24 +139,28 @@ func (b *Broadcast) goOnAir(start Start) error {
 	if err != nil {
 		return err
 	}
+	b.setOnAir(started)
+	return nil
+}
+
+func (b *Broadcast) setOnAir(started playlist.Broadcast) {
 	b.mu.Lock()
 	b.current = started
 	b.mu.Unlock()
 	b.onAir = true
-	b.request.Admitted, b.request.File, b.request.Session, b.request.Flaw = false, nil, 0, nil // A restart is judged afresh.
+	b.request.Admitted, b.request.Session, b.request.Flaw = false, 0, nil // A restart is judged afresh.
 	b.log.Info("broadcast started", "position", started.Next)
 	broadcasts.WithLabelValues(b.request.Protocol).Inc()
 
 	s := b.server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if stale := s.onAir[b.channel]; stale == nil {
+	if stale := s.onAir[b.channel]; stale == nil || stale.ctx.Err() != nil {
 		s.onAir[b.channel] = b
 	} else if stale.Number() < b.Number() {
 		stale.stop(playlist.ErrFenced)
 		s.onAir[b.channel] = b
 	}
-	return nil
 }
 
 func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Broadcast, err error) {

@@ -12,8 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -48,7 +46,8 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second func(seq int) []byte
 		host          string
-		alike         bool
+		// Each sends under an id of its own if they are alike.
+		alike bool
 	}{
 		"by timestamps": {first: plain, second: func(seq int) []byte { return piece(100+seq, 2000) }},
 		"by host":       {first: plain, second: rival, host: "192.0.2.7"},
@@ -56,23 +55,27 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 			first:  func(seq int) []byte { return counted(plain(seq), seq, 0) },
 			second: func(seq int) []byte { return counted(rival(seq), seq, 5) },
 		},
-		"by nothing": {first: plain, second: rival, alike: true},
+		"by their ids alone": {first: plain, second: rival, alike: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withUploads(t, func(u *uploads) {
 				var requests sync.WaitGroup
 				want := func(status, seq int, data []byte, host string) func() {
+					folder := ""
+					if c.alike {
+						folder = fmt.Sprintf("@%d/", status)
+					}
 					return func() {
-						w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%d.ts", key, seq), bytes.NewReader(data), "X-Forwarded-For", host)
+						w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", key, folder, seq), bytes.NewReader(data), "X-Forwarded-For", host)
 						assert.Equal(u.t, status, w.Code, "%d: %s", seq, w.Body)
 					}
 				}
+				if c.alike { // A new id would take the channel, so the second has had its turn.
+					u.request(http.MethodPut, "/live/"+key+"/@409/1.ts", bytes.NewReader(c.second(1)))
+				}
+				before := len(u.shape())
 				for seq := range 9 {
-					status := http.StatusOK
-					if c.alike && seq >= 3 && seq <= 6 {
-						status = http.StatusConflict
-					}
-					pair := []func(){want(status, seq, c.first(seq), ""), func() {}}
+					pair := []func(){want(http.StatusOK, seq, c.first(seq), ""), func() {}}
 					if seq >= 2 && seq <= 6 {
 						pair[1] = want(http.StatusConflict, seq, c.second(seq), c.host)
 					}
@@ -83,11 +86,8 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 					time.Sleep(1980 * time.Millisecond)
 				}
 				requests.Wait()
-				if c.alike {
-					assert.Equal(u.t, []int{2000, 2000, 2000, -2000, 2000}, u.shape())
-				} else {
-					assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
-				}
+				assert.Len(u.t, u.shape(), before+9)
+				assert.Equal(u.t, slices.Repeat([]int{2000}, 8), u.shape()[before+1:])
 			})
 		})
 	}
@@ -173,9 +173,9 @@ func TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers(t *testing.T)
 
 func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		elsewhere := &uploads{t: u.t, server: upload.New(ingest.NewServer(member{u.group, 2}))}
+		elsewhere := &uploads{t: u.t, server: serve(member{u.group, 2})}
 		defer func() { assert.NoError(u.t, elsewhere.server.Drain(context.Background())) }()
-		elsewhere.send(3, 4)
+		elsewhere.send(0, 4)
 		var requests sync.WaitGroup
 		for seq := range 5 {
 			requests.Go(func() { u.ok(seq, rival(seq)) })
@@ -185,14 +185,14 @@ func TestAReplacedSenderThatTurnsToItsSuccessorsGatewayStaysOut(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 		}
 		requests.Wait()
-		assert.Equal(u.t, []int{2000, 2000, -2000, 2000, 2000, 2000, 2000}, u.shape())
+		assert.Equal(u.t, []int{2000, 2000, 2000, 2000, 2000, -2000, 2000, 2000, 2000, 2000}, u.shape())
 	})
 }
 
 func TestFilesThatOvertakeTheirOwnSendersByLongAreNotARivals(t *testing.T) {
 	for _, late := range [][]int{{2}, {2, 3}} {
 		withUploads(t, func(u *uploads) {
-			u.ok(0, rival(0)) // A file that no other sender can have sent waits only 300 ms.
+			u.ok(0, rival(0))
 			time.Sleep(4 * time.Second)
 			var requests sync.WaitGroup
 			send := func(seq int) {
@@ -224,15 +224,14 @@ func TestFilesThatOvertakeByLongAreNoRivalsOfASenderOnAnotherClock(t *testing.T)
 			var requests sync.WaitGroup
 			want := []int{100}
 			for seq := range 6 {
-				if !slices.Contains(late, seq) {
-					want = append(want, seq)
+				if want = append(want, seq); !slices.Contains(late, seq) {
 					requests.Go(func() { u.ok(seq, piece(seq, 2000)) })
 					time.Sleep(50 * time.Millisecond)
 				}
 			}
 			time.Sleep(800 * time.Millisecond)
 			for _, seq := range late {
-				u.refused(seq, http.StatusGone) // As with no sender before it, the others have waited 300 ms.
+				u.ok(seq, piece(seq, 2000))
 			}
 			u.ok(6, piece(6, 2000))
 			requests.Wait()
@@ -246,7 +245,7 @@ func TestALoneSendersFileThatSkipsOneForGoodIsTaken(t *testing.T) {
 		u.ok(0, piece(0, 2000))
 		var ahead sync.WaitGroup
 		ahead.Go(func() { u.ok(3, piece(3, 2000)) })
-		time.Sleep(800 * time.Millisecond)
+		time.Sleep(3400 * time.Millisecond) // File 1 is overdue, and has had its last 300 ms.
 		assert.Equal(u.t, http.StatusGone, u.put(1, piece(1, 2000)).Code)
 		ahead.Wait()
 	})

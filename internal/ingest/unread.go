@@ -36,6 +36,18 @@ func (s *Server) Arrival() Arrival {
 	return Arrival{time.Now().Add(-lately), total - lately}
 }
 
+// ArrivalBefore dates a request that came so long ago, and lay unread for so much of that time.
+func (s *Server) ArrivalBefore(age, unread time.Duration) Arrival {
+	now := s.present()
+	return Arrival{now.At.Add(-age), now.slept - unread}
+}
+
+// Awake is a clock that stands still while the process is paused. A sender's silence is timed by it.
+func (s *Server) Awake() time.Time {
+	now := s.present()
+	return now.At.Add(-now.slept)
+}
+
 // Unread returns how long a request may have lain unread so far.
 func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.slept }
 
@@ -74,6 +86,24 @@ func (b *Broadcast) heldSince(cut Arrival, c segmenter.Chunk) {
 	if b.request.Protocol != ProtocolPipe {
 		b.backlog.held += max(held, 0)
 	}
+}
+
+// An excuse is how much media a sender may bring at once without being ahead of real time, because this process kept it waiting.
+type excuse struct {
+	// slept is how long the process had slept when the last segment began.
+	slept time.Duration
+	ms    int
+}
+
+// discount returns what a segment costs against the limit on speed. caughtUp says that the last one came in real time.
+func (e *excuse) discount(costMs int, now Arrival, caughtUp bool) int {
+	if caughtUp {
+		e.ms = 0
+	}
+	e.ms += int((now.slept - e.slept).Milliseconds())
+	excused := min(e.ms, costMs)
+	e.slept, e.ms = now.slept, e.ms-excused
+	return costMs - excused
 }
 
 const causeUnread = "this gateway was paused or short of CPU, or was waiting to start the broadcast, and read it too late; the encoder is not at fault"

@@ -37,7 +37,7 @@ func withUploads(t *testing.T, test func(*uploads)) {
 	synctest.Test(t, func(t *testing.T) {
 		u := &uploads{pipeline: &pipeline{}, t: t}
 		u.group = newGroup(u.pipeline)
-		u.server = upload.New(ingest.NewServer(member{u.group, 1}))
+		u.server = serve(member{u.group, 1})
 		test(u)
 		require.NoError(t, u.server.Drain(context.Background()))
 	})
@@ -148,8 +148,8 @@ func TestUploadsThatOvertakeAreSorted(t *testing.T) {
 
 func TestAMissingUploadOrARestartIsADiscontinuity(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		u.ok(7, piece(7, 2000))
-		u.ok(9, piece(9, 2000))
+		u.ok(27, piece(27, 2000))
+		u.ok(29, piece(29, 2000))
 		u.ok(0, piece(0, 2000))
 		u.ok(1, piece(1, 2000))
 		assert.Equal(u.t, []int{2000, -2000, -2000, 2000}, u.shape())
@@ -274,13 +274,13 @@ func TestFFmpegUploadsHLS(t *testing.T) {
 	}
 }
 
-func TestOfTwoSendersOnOneKeyOneIsListedAndTheOtherRefusedByName(t *testing.T) {
+func TestOfTwoSendersOnOneKeyOneIsListedAndTheOtherRefused(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		var requests sync.WaitGroup
 		put := func(name string, seq int, data []byte, status int) {
 			w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", key, name, seq), bytes.NewReader(data))
 			if assert.Equal(u.t, status, w.Code, "%s%d", name, seq); status != http.StatusOK {
-				assert.Contains(u.t, w.Body.String(), `"high/N.ts"`)
+				assert.Contains(u.t, w.Body.String(), "with no variants")
 			}
 		}
 		for seq := range 5 {

@@ -18,8 +18,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -391,7 +389,7 @@ func playStory(t *testing.T, seed uint64) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &story{t: t, group: newGroup(new(pipeline)), began: time.Now(), dice: dice{rand.New(rand.NewPCG(seed, 0))}}
 		for clock := range 1 + seed%3 {
-			s.gateways = append(s.gateways, &uploads{t: t, server: upload.New(ingest.NewServer(member{s.group, clock + 1}))})
+			s.gateways = append(s.gateways, &uploads{t: t, server: serve(member{s.group, clock + 1})})
 		}
 		s.play()
 		for _, g := range s.gateways {

@@ -79,6 +79,11 @@ func (p *pipeline) Start(_ context.Context, s ingest.Start) (playlist.Broadcast,
 }
 
 func (p *pipeline) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
+	return p.submitWith(ctx, arriving, func() error { return nil })
+}
+
+// submitWith lists a segment only if decide agrees.
+func (p *pipeline) submitWith(ctx context.Context, arriving ingest.Segment, decide func() error) (ingest.Result, error) {
 	if p.header != nil {
 		if err := p.header(arriving); err != nil {
 			return ingest.Result{}, err
@@ -95,10 +100,16 @@ func (p *pipeline) Submit(ctx context.Context, arriving ingest.Segment) (ingest.
 		}
 	}
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.refusal != nil {
-		return ingest.Result{}, p.refusal
+	refusal := p.refusal
+	p.mu.Unlock()
+	if refusal == nil {
+		refusal = decide()
 	}
+	if refusal != nil {
+		return ingest.Result{}, refusal
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if s.Source.Broadcast != p.current.Number {
 		return ingest.Result{}, playlist.ErrFenced
 	}
@@ -148,8 +159,9 @@ type world struct {
 
 func newWorld(t testing.TB, p *pipeline) *world {
 	memory := budget.New(1 << 30)
-	w := &world{pipeline: p, server: ingest.NewServerWithin(member{newGroup(p), 1}, memory)}
-	uploads := upload.New(w.server)
+	gateway := member{newGroup(p), 1}
+	w := &world{pipeline: p, server: ingest.NewServerWithin(gateway, memory)}
+	uploads := serveAt(w.server, gateway)
 	web := httptest.NewServer(routes(uploads))
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -167,8 +179,8 @@ func newWorld(t testing.TB, p *pipeline) *world {
 		require.NoError(t, <-errs)
 		require.NoError(t, <-errs)
 		web.Close()
-		// Only an uploader's history, of 256 KiB, outlives its broadcast.
-		await(t, "the memory to come back", func() bool { return memory.Used() == 0 || memory.Used() == 256<<10 })
+		// Only an uploader's history, of 64 KiB, outlives its broadcast.
+		await(t, "the memory to come back", func() bool { return memory.Used() == 0 || memory.Used() == 64<<10 })
 	})
 	t.Cleanup(w.stop)
 	return w

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
@@ -73,7 +72,7 @@ func TestNoFileIsLostIfAGatewayIsPausedAcrossAWrap(t *testing.T) {
 					}
 					return woke.Sub(asleep), lately
 				}
-				u.server = upload.New(intake)
+				u.server = serveAt(intake, member{u.group, 1})
 				var requests sync.WaitGroup
 				for i := range files {
 					requests.Go(func() {
@@ -86,8 +85,8 @@ func TestNoFileIsLostIfAGatewayIsPausedAcrossAWrap(t *testing.T) {
 					})
 				}
 				requests.Wait()
-				for i := range files {
-					u.ok(i%wrapAt, piece(i, 2000)) // Retries add nothing.
+				for i := 1; i < files; i++ {
+					u.ok(i%wrapAt, piece(i, 2000)) // Retries add nothing. The very first, after eight more, would begin the film again.
 				}
 				assert.Equal(u.t, files*60, u.frames())
 			})

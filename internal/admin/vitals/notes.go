@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -19,8 +19,8 @@ const (
 // A Note tells of a segment that has reached a gateway which cannot reach its playlist group.
 type Note struct {
 	// Header is in its canonical encoding.
-	Header []byte         `json:"header"`
-	Upload segment.Upload `json:"upload"`
+	Header []byte               `json:"header"`
+	Upload *playlist.UploadPart `json:"upload,omitempty"`
 	// AgeMs is the time since the segment's end. It is negative until then.
 	AgeMs int64 `json:"age_ms"`
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -21,7 +20,7 @@ import (
 // A Position is that of a segment which an encoder has sent. End is only expected until it is Whole.
 type Position struct {
 	Header proof.Header
-	Upload segment.Upload
+	Upload *playlist.UploadPart
 	End    time.Time
 	Whole  bool
 }
@@ -79,7 +78,7 @@ func (w *Watch) PassNotes(ctx context.Context, notes []vitals.Note) bool {
 		}
 		end := time.Now().Add(-time.Duration(note.AgeMs) * time.Millisecond)
 		passing.Go(func() {
-			if err := w.Playlists.Note(ctx, &header, playlist.Upload(note.Upload), end); errors.Is(err, playlink.ErrUnavailable) {
+			if err := w.Playlists.Note(ctx, &header, note.Upload, end); errors.Is(err, playlink.ErrUnavailable) {
 				failed.Store(true)
 			}
 		})

@@ -200,7 +200,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
-		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, File: s.File,
+		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows,
 			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),

@@ -26,8 +26,8 @@ const reviewLasts = 300 * time.Millisecond
 // shortestCheck is about the least that a whole segment's checks take. With less time left, they would be paid for and wasted.
 const shortestCheck = 700 * time.Millisecond
 
-// tellFor is how long a gateway tries to tell the playlist group of a failed check. An upload can be sent again long after its deadline.
-const tellFor = 2 * time.Minute
+// tellFor is how long a gateway tries to tell the playlist group of a failed check. No position outlasts it.
+const tellFor = 2 * playlist.Deadline
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
@@ -77,7 +77,7 @@ func (t *transcoding) decide(ctx context.Context, offer playlink.Offer) (playlis
 
 // offer makes a listing of renditions once their tickets are lodged and a second gateway holds their bytes. It is a gap if ctx ends first.
 func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendition) playlink.Offer {
-	offer := playlink.Offer{Uploads: uploads(t.source)}
+	var offer playlink.Offer
 	if len(renditions) == 0 {
 		return offer
 	}
@@ -118,7 +118,7 @@ func price(renditions []rendition) (sum uint64) {
 func (p *Pipeline) recordDispute(t *transcoding) {
 	ctx, cancel := context.WithTimeout(context.Background(), tellFor)
 	defer cancel()
-	for p.Playlists.Dispute(ctx, t.Header, uploads(t.source)) != nil {
+	for p.Playlists.Dispute(ctx, t.Header) != nil {
 		if !pace.Sleep(ctx, retryEvery) {
 			return
 		}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +20,7 @@ func (p *Pipeline) track(in *ingest.Segment) (forget func()) {
 		return func() {}
 	}
 	now := in.Stream.Snapshot()
-	return p.Peers.Track(peers.Position{Header: in.Header, Upload: in.Upload, End: expectedEnd(in, now), Whole: now.Trailer != nil})
+	return p.Peers.Track(peers.Position{Header: in.Header, Upload: in.UploadPart(), End: expectedEnd(in, now), Whole: now.Trailer != nil})
 }
 
 // Note implements ingest.Noter. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
@@ -32,5 +31,5 @@ func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
 		return
 	}
 	last.Store(noted)
-	go p.Playlists.KeepNoting(context.WithoutCancel(ctx), &header, playlist.Upload(in.Upload), end, func() bool { return last.Load() == noted })
+	go p.Playlists.KeepNoting(context.WithoutCancel(ctx), &header, in.UploadPart(), end, func() bool { return last.Load() == noted })
 }

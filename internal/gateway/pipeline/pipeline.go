@@ -57,7 +57,6 @@ var _ interface {
 	ingest.Reader
 	ingest.Straggler
 	ingest.Previewer
-	ingest.UploadRecorder
 	httppush.OrderChecker
 } = (*Pipeline)(nil)
 

@@ -65,7 +65,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	}
 	defer t.funds.Release()
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(t, a))
-	t.claim.Upload = playlist.Upload(in.Upload)
+	t.claim.Upload = in.UploadPart
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
 	if err != nil {

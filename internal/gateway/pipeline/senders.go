@@ -2,13 +2,9 @@ package pipeline
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -52,37 +48,4 @@ func (p *Pipeline) CheckOrder(ctx context.Context, name string, order proof.Stat
 		return fmt.Errorf("%w: the request is not signed by the key of channel %q's account", ingest.ErrUnauthorized, name)
 	}
 	return err
-}
-
-// RecordUpload implements ingest.UploadRecorder.
-func (p *Pipeline) RecordUpload(ctx context.Context, channel string, broadcast uint64, u segment.Upload, hash uint64, segments int) error {
-	return passing(p.Playlists.Uploaded(ctx, channel, broadcast, playlist.Upload(u), hash, segments))
-}
-
-// AttributeUpload implements ingest.UploadRecorder.
-func (p *Pipeline) AttributeUpload(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
-	attribution, err := p.Playlists.Attribute(ctx, channel, f, came)
-	return attribution, passing(err)
-}
-
-// AttributeEnd implements ingest.UploadRecorder.
-func (p *Pipeline) AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error {
-	return passing(p.Playlists.AttributeEnd(ctx, channel, last, name, came))
-}
-
-// EndUploads implements ingest.UploadRecorder.
-func (p *Pipeline) EndUploads(ctx context.Context, channel string, last int64) error {
-	if _, err := p.channel(channel, true); err != nil {
-		return err
-	} else if !p.Registry.Fresh() {
-		return errOutOfTouch // The key may have been rotated.
-	}
-	err := p.Playlists.Finish(ctx, channel, last)
-	if err == nil {
-		p.Admission.End(channel)
-		slog.Info("broadcast.ended", "channel", channel)
-	} else if errors.Is(err, playlist.ErrUnknownChannel) {
-		return nil
-	}
-	return passing(err)
 }

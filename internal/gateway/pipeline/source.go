@@ -6,8 +6,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -81,9 +79,4 @@ func (p *Pipeline) readSource(whole segment.Prefix, trailer segment.Trailer, r *
 		src.Expect, err = engine.Expect(p.Network.Engine, &src.Source, whole.Data)
 	}
 	return src, malformed(err)
-}
-
-func uploads(src *fleet.Source) playlink.Uploads {
-	earlier := src.Upload.Number - min(src.BeganIn.Number, src.Upload.Number)
-	return playlink.Uploads{Last: playlist.Upload(src.Upload), Earlier: uint8(min(earlier, playlist.ReplayUploads))}
 }

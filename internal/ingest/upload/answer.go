@@ -4,19 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// An answer gathers what became of one upload's segments, for its sender and for any retry.
+// An answer gathers what became of one upload's segments at this gateway, for its sender and for any retry.
 type answer struct {
-	channel string
 	flights sync.WaitGroup
 	// done is closed once every segment is decided or refused.
 	done chan struct{}
@@ -25,14 +21,7 @@ type answer struct {
 
 	mu       sync.Mutex
 	segments int
-	err      error
-	partial  bool
-	// placed says that some of the upload has used up a position, which is listed, or is or will be a gap.
-	placed bool
-	// unlisted is the highest of its positions, until the playlist has been seen to reach that.
-	unlisted *proof.Position
-	// doubts are segments that failed after their position was opened. Only the playlist knows what became of them.
-	doubts []doubt
+	outcome
 
 	// renditions has each segment's outputs, or is nil if they are not kept. They go when the history and all replies have done with them.
 	renditions     [][]ingest.Output
@@ -42,14 +31,20 @@ type answer struct {
 	held           *budget.Hold
 }
 
-type doubt struct {
-	broadcast uint64
-	position  proof.Position
-	err       error
+// An outcome is the sum of an upload's flights.
+type outcome struct {
+	// err is the first failure, if any.
+	err     error
+	partial bool
+	// placed says that a segment has used up a position, and last is the highest.
+	placed bool
+	last   proof.Position
+	// inDoubt says that a segment failed after its position was opened, or lost that. Only the playlist group knows what became of it.
+	inDoubt bool
 }
 
-func newAnswer(stopped context.Context, channel string, keepRenditions bool, held *budget.Hold) *answer {
-	a := &answer{channel: channel, done: make(chan struct{}), stopped: stopped, held: held}
+func newAnswer(stopped context.Context, keepRenditions bool, held *budget.Hold) *answer {
+	a := &answer{done: make(chan struct{}), stopped: stopped, held: held}
 	if keepRenditions {
 		a.renditions = [][]ingest.Output{}
 	}
@@ -67,37 +62,29 @@ func (a *answer) follow(f *ingest.Flight) {
 	a.flights.Go(func() { <-f.Done; a.record(index, f) })
 }
 
-// seal says that the upload has been cut, or why not all of it was. If it was, the answer also waits for what record returns.
-func (a *answer) seal(err error, record func(segments int) (tell func())) {
+// seal says that the upload has been cut, or why not all of it was.
+func (a *answer) seal(err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && a.segments == 0 {
 		err = ingest.ErrUnplayable
-	} else if err == nil {
-		a.flights.Go(record(a.segments))
 	}
-	a.err = cmp.Or(a.err, err)
+	a.err, a.inDoubt = cmp.Or(a.err, err), a.inDoubt || ingest.LostPosition(err)
 	go func() { a.flights.Wait(); close(a.done) }()
 }
 
 func (a *answer) record(index int, f *ingest.Flight) {
-	r, err := f.Result, f.Err
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.placed = a.placed || !f.GaveBack
-	if f.Opened && (a.unlisted == nil || f.Position > *a.unlisted) {
-		a.unlisted = new(f.Position)
-	}
+	a.placed, a.last = a.placed || !f.GaveBack, max(a.last, f.Position)
 	switch {
-	case err != nil && f.Opened:
-		a.doubts = append(a.doubts, doubt{f.Broadcast, f.Position, err})
-	case err != nil:
-		a.err = cmp.Or(a.err, err)
-	case r.Gap:
-		a.err = cmp.Or(a.err, ingest.Gap(r.Cause))
+	case f.Err != nil:
+		a.err, a.inDoubt = cmp.Or(a.err, f.Err), a.inDoubt || f.Opened || ingest.LostPosition(f.Err)
+	case f.Result.Gap:
+		a.err = cmp.Or(a.err, ingest.Gap(f.Result.Cause))
 	default:
-		a.partial = a.partial || r.Partial
-		a.keep(index, r.Renditions)
+		a.partial = a.partial || f.Result.Partial
+		a.keep(index, f.Result.Renditions)
 	}
 }
 
@@ -115,89 +102,41 @@ func (a *answer) keep(index int, outputs []ingest.Output) {
 	}
 }
 
-func (a *answer) failed() bool {
+func (a *answer) soFar() outcome {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.err != nil || len(a.doubts) > 0
+	return a.outcome
 }
 
-// void reports whether the upload has failed, and may be taken again. It may if it has no position, or if a Start will first ask the playlist group.
-func (a *answer) void(starting bool) bool {
-	if !a.decided() {
-		return false
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return (a.err != nil || len(a.doubts) > 0) && (!a.placed || starting)
-}
+func (a *answer) failed() bool { return a.soFar().err != nil }
 
-// await waits until viewers can see the upload's segments. failure is final. err says only that the wait ended first.
-func (a *answer) await(ctx context.Context, p ingest.Pipeline) (failure, err error) {
-	if err := a.awaitDecided(ctx); err != nil {
-		return nil, err
-	}
-	a.mu.Lock()
-	unlisted := a.unlisted
-	if a.err != nil && len(a.doubts) == 0 {
-		unlisted = nil // No wait can change the answer.
-	}
-	a.mu.Unlock()
-
-	view := new(playlist.View)
-	if lister, ok := p.(ingest.Lister); ok && unlisted != nil {
-		err = ingest.Persist(ctx, func(ctx context.Context) (err error) {
-			view, err = lister.AwaitListed(ctx, a.channel, *unlisted)
-			return err
-		})
-		if err != nil || view.Next() <= *unlisted {
-			return nil, fmt.Errorf("%w: the upload was taken, but the playlist does not show it yet; send it again to learn what became of it", ingest.ErrUnavailable)
-		}
-	}
-	return a.settle(view), nil
-}
-
-// awaitDecided gives up once the gateway sends its encoders away, while another may still list the upload in time.
-func (a *answer) awaitDecided(ctx context.Context) error {
-	for stopped := a.stopped.Done(); !a.decided(); {
-		select {
-		case <-a.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-stopped:
-			if cause := context.Cause(a.stopped); errors.Is(cause, ingest.ErrSentAway) {
-				return cause
-			}
-			stopped = nil
-		}
-	}
-	return nil
-}
-
-func (a *answer) decided() bool {
+// void reports whether the upload was refused and has no position, so that it may be taken again.
+func (a *answer) void() bool {
 	select {
 	case <-a.done:
-		return true
+		o := a.soFar()
+		return o.err != nil && !o.placed
 	default:
 		return false
 	}
 }
 
-// settle resolves the doubts by a playlist that has reached all of the upload's positions.
-func (a *answer) settle(view *playlist.View) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, d := range a.doubts {
-		entries := slices.Concat(view.Removed, view.Entries)
-		switch i := slices.IndexFunc(entries, func(e playlist.Entry) bool { return e.Position == d.position }); {
-		// It may have been listed and have left the playlist since, or a later broadcast may have been given the position.
-		case i < 0, view.Broadcast > d.broadcast, entries[i].Gap():
-			a.err = cmp.Or(a.err, d.err)
+// await returns once every segment is decided. It gives up once the gateway sends its encoders away, while another may still list the upload in time.
+func (a *answer) await() (outcome, error) {
+	select {
+	case <-a.done:
+		return a.soFar(), nil
+	case <-a.stopped.Done():
+	}
+	if cause := context.Cause(a.stopped); errors.Is(cause, ingest.ErrSentAway) {
+		select {
+		case <-a.done:
 		default:
-			a.partial = a.partial || entries[i].Lacks(view.Ladder)
+			return outcome{}, cause
 		}
 	}
-	a.unlisted, a.doubts = nil, nil
-	return a.err
+	<-a.done
+	return a.soFar(), nil
 }
 
 // use keeps the renditions until done is called.
@@ -217,9 +156,9 @@ func (a *answer) change(do func()) {
 	}
 }
 
-// summary returns whether a rendition is missing, and each segment's outputs if they were kept.
-func (a *answer) summary() (partial bool, renditions [][]ingest.Output) {
+// outputs returns each segment's, if they were kept.
+func (a *answer) outputs() [][]ingest.Output {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.partial, a.renditions
+	return a.renditions
 }

@@ -2,83 +2,221 @@ package upload
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// An upload is known again, if it is retried, until rememberedUploads more have come.
-	rememberedUploads = 256
-	// The last repliedUploads keep their renditions for the reply.
+	// The last repliedUploads keep their renditions for a retry's answer.
 	repliedUploads = 3
+	maxOutsiders   = 8
 )
 
-// An uploadID tells a retry from another upload under the same number.
-type uploadID struct {
-	seq  int64
-	hash proof.Hash
-}
-
-type pastUpload struct {
-	uploadID
-	*answer
-}
-
-// A history has the answers to one sender's uploads. It holds only while this gateway has the channel's newest broadcast.
+// A history is what an owner knows of a channel's uploads: the playlist group's record when it became the owner, and all that it has taken since.
 type history struct {
-	// taken ascends by number, and began with first.
-	taken []pastUpload
-	first uploadID
-	// trail and name, which lacks the number, are the newest's.
-	trail playlist.Trail
-	name  string
-	// unheard has those that the playlist group may not know of, oldest first.
-	unheard []*unheard
+	entries []*entry // by serial
+	// broadcast is the channel's newest. If an upload began it, the cursor is its last entry.
+	broadcast uint64
+	onAir     bool
+	// heard is when the sender on air last brought media, be it an uploader or a stream.
+	heard time.Time
+	// contested is when a second sender last showed itself. refused is the last file that was turned away, or nil.
+	contested time.Time
+	refused   *playlist.UploadFile
+	outsiders []*outsider
+	// obeyed is the last broadcast whose end by order has been applied to the outsiders.
+	obeyed uint64
 }
 
-// find returns the answer to an upload that was taken, or nil.
-func (h *history) find(id uploadID) *answer {
-	if i := slices.IndexFunc(h.taken, func(p pastUpload) bool { return p.uploadID == id }); i >= 0 {
-		return h.taken[i].answer
+// An entry is an upload that was taken.
+type entry struct {
+	playlist.UploadRecord
+	arrived time.Time
+	// answer is nil if another owner took it.
+	answer *answer
+}
+
+// An outsider is a sender that has lost the channel, or was refused it. It reads no answers, so it may well go on sending.
+type outsider struct {
+	// from is its last file from before that, and last its newest since, which came at heard.
+	from, last playlist.UploadFile
+	heard      time.Time
+	// It stays out until the sender on air is overdue. If it was replaced, it stays out until that has stopped.
+	// If `channel end` has ordered it off, it stays out until it has paused itself for playlist.OffAir.
+	replaced, ordered bool
+}
+
+// run returns the entries of the newest broadcast.
+func (h *history) run() []*entry {
+	first := len(h.entries)
+	for first > 0 && h.entries[first-1].Broadcast == h.broadcast {
+		first--
+	}
+	return h.entries[first:]
+}
+
+// cursor returns nil unless an uploader is on air.
+func (h *history) cursor() *entry {
+	if run := h.run(); h.onAir && len(run) > 0 {
+		return run[len(run)-1]
 	}
 	return nil
 }
 
-// newest returns the last that was taken, or else one with a number below all.
-func (h *history) newest() pastUpload {
-	if len(h.taken) == 0 {
-		return pastUpload{uploadID: uploadID{seq: -2}}
+// pace is how long the sender on air takes for a file or a segment.
+func (h *history) pace() time.Duration {
+	if cursor := h.cursor(); cursor != nil {
+		return length(&cursor.File)
 	}
-	return h.taken[len(h.taken)-1]
+	return streamPace
 }
 
-// add records an upload that was taken. One that is taken again replaces the newest.
-func (h *history) add(in *incoming, a *answer, heard bool) {
-	h.unheard = slices.DeleteFunc(h.unheard, func(u *unheard) bool { return u.heard.Load() })
-	if !heard {
-		h.unheard = append(h.unheard[max(0, len(h.unheard)+1-rememberedUploads):], &unheard{file: in.file(), came: in.came()})
-	}
-	h.dropRenditions(repliedUploads - 1)
-	if len(h.taken) == 0 {
-		h.first, h.trail = in.uploadID, playlist.NewTrail(in.file())
-	} else if last := h.newest(); last.uploadID == in.uploadID {
-		last.dropRenditions()
-		h.taken = h.taken[:len(h.taken)-1]
-	}
-	h.trail.Add(in.file())
-	h.name = in.sender[max(0, len(in.sender)-maxNameBytes):]
-	h.taken = append(slices.Delete(h.taken, 0, max(0, len(h.taken)+1-rememberedUploads)), pastUpload{in.uploadID, a})
+func (h *history) sending(now time.Time) bool {
+	return h.onAir && now.Sub(h.heard) < max(playlist.OffAir, 2*h.pace())
 }
 
-func (h *history) clear() {
-	h.dropRenditions(0)
-	*h = history{}
+func (h *history) nextSerial() uint64 {
+	if len(h.entries) == 0 {
+		return 1
+	}
+	return h.entries[len(h.entries)-1].Serial + 1
 }
 
-// dropRenditions leaves only the newest uploads theirs.
-func (h *history) dropRenditions(keep int) {
-	for _, p := range h.taken[max(0, len(h.taken)-repliedUploads):max(0, len(h.taken)-keep)] {
-		p.dropRenditions()
+// find returns the newest entry with a file's name and bytes, or nil. While a film is sent again, its earlier showing does not count.
+func (h *history) find(f *playlist.UploadFile) *entry {
+	run := h.run()
+	earlier := h.entries[:len(h.entries)-len(run)]
+	if found := newest(run, f); found != nil || len(run) > 0 && h.onAir && newest(earlier, &run[len(run)-1].File) != nil {
+		return found
+	}
+	return newest(earlier, f)
+}
+
+func newest(entries []*entry, f *playlist.UploadFile) *entry {
+	for _, e := range slices.Backward(entries) {
+		if sameFile(&e.File, f) {
+			return e
+		}
+	}
+	return nil
+}
+
+// knows reports whether a stream key and id have been seen.
+func (h *history) knows(sender uint32) bool {
+	return slices.ContainsFunc(h.entries, func(e *entry) bool { return e.File.Sender == sender }) ||
+		slices.ContainsFunc(h.outsiders, func(o *outsider) bool { return o.last.Sender == sender })
+}
+
+// add moves the cursor.
+func (h *history) add(e *entry) {
+	h.entries = append(slices.Delete(h.entries, 0, max(len(h.entries)+1-playlist.RememberedUploads, 0)), e)
+	h.heard, h.refused = e.arrived, nil
+	if old := len(h.entries) - 1 - repliedUploads; old >= 0 {
+		h.entries[old].dropRenditions()
+	}
+}
+
+func (e *entry) dropRenditions() {
+	if e.answer != nil {
+		e.answer.dropRenditions()
+	}
+}
+
+// begin notes a new broadcast, which replaces the uploader on air and any that was waiting.
+func (h *history) begin(broadcast uint64, now time.Time) {
+	if cursor := h.cursor(); cursor != nil && h.sending(now) {
+		h.oust(&cursor.File, now)
+		h.contested = now
+	}
+	for _, o := range h.outsiders {
+		o.replaced = true
+	}
+	h.broadcast, h.onAir = broadcast, true
+}
+
+// oust returns the outsider that a file is from, which it adds if need be.
+func (h *history) oust(f *playlist.UploadFile, now time.Time) *outsider {
+	if i := slices.IndexFunc(h.outsiders, func(o *outsider) bool { return sameFile(&o.from, f) }); i >= 0 {
+		return h.outsiders[i]
+	}
+	if len(h.outsiders) == maxOutsiders {
+		slices.SortStableFunc(h.outsiders, func(a, b *outsider) int { return a.heard.Compare(b.heard) })
+		h.outsiders = h.outsiders[1:]
+	}
+	h.outsiders = append(h.outsiders, &outsider{from: *f, last: *f, heard: now})
+	return h.outsiders[len(h.outsiders)-1]
+}
+
+// outsiderOf returns the outsider whose files this one goes on from, or nil.
+func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outsider) {
+	cursor := h.cursor()
+	for _, o := range h.outsiders {
+		o.ordered = o.ordered && now.Sub(o.heard) < playlist.OffAir+length(&o.last)
+		// An id is enough, unless it is on air again or begins anew.
+		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
+		byMedia := now.Sub(o.heard) < playlist.Silence && (comesAfter(&o.from, f) || comesAfter(&o.last, f))
+		if (byID || byMedia) && (found == nil || o.ordered) {
+			found = o
+		}
+	}
+	return found
+}
+
+// refuse notes a file that is turned away because another sender has the channel.
+func (h *history) refuse(f playlist.UploadFile, now time.Time) *outsider {
+	o := h.outsiderOf(&f, now)
+	if o == nil {
+		o = h.oust(&f, now)
+	}
+	h.contested, h.refused, o.last, o.heard = now, &f, f, now
+	return o
+}
+
+// adopt replaces the entries with the playlist group's record. Answers that are known here stay, unless they have failed.
+func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
+	old := h.entries
+	h.entries, h.broadcast, h.onAir, h.heard = nil, uploads.Broadcast.Number, uploads.OnAir, now.Add(-uploads.Quiet)
+	for _, record := range uploads.Records {
+		e := &entry{UploadRecord: record, arrived: now.Add(-record.Age)}
+		if own := newest(old, &record.File); own != nil && own.Serial == record.Serial && own.answer != nil && !own.answer.failed() {
+			e.answer, own.answer = own.answer, nil
+		}
+		h.entries = append(h.entries, e)
+	}
+	for _, e := range old {
+		e.dropRenditions()
+	}
+	if cursor := h.cursor(); cursor != nil {
+		h.heard = cursor.arrived
+	}
+	// The last file of each earlier broadcast is that of a sender which was replaced, or which has stopped.
+	for i, e := range h.entries[:len(h.entries)-len(h.run())] {
+		if i+1 == len(h.entries) || h.entries[i+1].Broadcast != e.Broadcast {
+			h.oust(&e.File, e.arrived).replaced = true
+		}
+	}
+	if uploads.Ordered && h.obeyed != h.broadcast {
+		h.obeyOrder(now, now.Add(-uploads.Idle))
+	}
+}
+
+// obeyOrder keeps every sender that is known from going on. They have no connection that `channel end` could close.
+func (h *history) obeyOrder(now, heard time.Time) {
+	h.obeyed = h.broadcast
+	if run := h.run(); len(run) > 0 {
+		h.oust(&run[len(run)-1].File, heard)
+	}
+	for _, o := range h.outsiders {
+		o.ordered = now.Sub(o.heard) < playlist.OffAir+length(&o.last)
+	}
+}
+
+// update takes what the playlist group says of the entries now.
+func (h *history) update(uploads *playlist.Uploads) {
+	for _, record := range uploads.Records {
+		if i := slices.IndexFunc(h.entries, func(e *entry) bool { return e.Serial == record.Serial }); i >= 0 {
+			h.entries[i].Resumable, h.entries[i].At = record.Resumable, record.At
+		}
 	}
 }

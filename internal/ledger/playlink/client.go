@@ -152,61 +152,26 @@ type Start struct {
 	Sender  playlist.Sender
 	// Connected is when the sender did. Zero is now.
 	Connected time.Time
-	// File is the upload that it begins with, if any.
-	File *playlist.File
+	// UploadEpoch is that of the channel's uploads, if one begins it.
+	UploadEpoch uint64
 }
 
 // Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playlist.ErrFenced if a later
-// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Attribute for an upload.
+// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and playlist.ErrNotOwner for an old UploadEpoch.
 func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
 	cmd := c.command(channel, cmp.Or(s.Connected, time.Now()))
 	cmd.Op = &pb.Command_Start{Start: &pb.Start{
 		Nonce: s.Nonce[:], Session: s.Session, Ladder: playlist.LadderProto(s.Ladder), Announce: uint32(c.Announce), LeastNumber: c.LeastBroadcast,
-		Sender: s.Sender.Proto(), File: s.File.Proto(),
+		Sender: s.Sender.Proto(), UploadEpoch: s.UploadEpoch,
 	}}
 	result, err := c.call(ctx, cmd)
-	if result.Listed != nil {
-		err = result.Listed
-	}
 	return result.Broadcast, err
 }
 
-// Uploaded records that a broadcast has cut all of an upload, into so many segments.
-func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64, u playlist.Upload, hash uint64, segments int) error {
-	uploaded := &pb.Uploaded{Broadcast: broadcast, Upload: u.Proto(), Hash: hash, Segments: uint32(segments)}
-	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Uploaded{Uploaded: uploaded}})
-	return err
-}
-
-// Attribute says whose an upload is, which came then. Its error is nil if that may be listed. For one that has a place in the playlist it is a
-// *playlist.ListedUpload, playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate if it will never be listed whole.
-// For another sender's it is playlist.ErrFenced, playlist.ErrConflict or playlist.ErrAlike, and playlist.ErrUnsure until that shows.
-func (c *Client) Attribute(ctx context.Context, channel string, f *playlist.File, came time.Time) (playlist.Attribution, error) {
-	cmd := c.command(channel, came)
-	cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: f.Proto()}}
-	result, err := c.call(ctx, cmd)
-	if result.Listed != nil {
-		err = result.Listed
-	}
-	return result.Attribution, err
-}
-
-// AttributeEnd is Attribute for a closing playlist, whose last file has this number and mark of its name.
-func (c *Client) AttributeEnd(ctx context.Context, channel string, last uint64, name uint32, came time.Time) error {
-	cmd := c.command(channel, came)
-	cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{Closing: true, File: &pb.File{Upload: &pb.Upload{Number: last, Sum: 1}, Name: name}}}
-	_, err := c.call(ctx, cmd)
-	return err
-}
-
-// Finish ends the broadcast of the uploader whose last file has this number, or of any uploader if it is negative.
-func (c *Client) Finish(ctx context.Context, channel string, last int64) error {
-	finish := new(pb.Finish)
-	if last >= 0 {
-		finish.Last = &pb.Upload{Number: uint64(last), Sum: 1}
-	}
-	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Finish{Finish: finish}})
-	return err
+// ClaimUploads says who owns a channel's uploads, and what became of the last ones.
+func (c *Client) ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	result, err := c.call(ctx, &pb.Command{Channel: channel, Clock: c.clock, Op: &pb.Command_UploadClaim{UploadClaim: claim.Proto()}})
+	return result.Uploads, err
 }
 
 // Skip makes gaps of a broadcast's undecided positions before next. It follows the Lease or Open of a later one.

@@ -24,7 +24,7 @@ func (c *Client) leap(ctx context.Context, channel string, broadcast uint64, to 
 }
 
 // KeepNoting repeats Note until the group answers, for as long as the segment is its channel's newest. Its gap makes all those before it.
-func (c *Client) KeepNoting(ctx context.Context, h *proof.Header, upload playlist.Upload, end time.Time, newest func() bool) {
+func (c *Client) KeepNoting(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time, newest func() bool) {
 	try := func() error {
 		// If only this gateway was out of touch, the broadcast has ended by now, and a gap would put it on air again.
 		if time.Since(end) >= playlist.Silence {
@@ -32,7 +32,7 @@ func (c *Client) KeepNoting(ctx context.Context, h *proof.Header, upload playlis
 				return err
 			}
 		}
-		return c.Note(ctx, h, upload, end)
+		return c.Note(ctx, h, part, end)
 	}
 	for errors.Is(try(), ErrUnavailable) && newest() && !c.stopped.Load() && time.Since(end) < noteFor {
 		time.Sleep(noteEvery)

@@ -93,7 +93,7 @@ func (g *gateway) keepNoting(p proof.Position) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		g.KeepNoting(g.cluster.t.Context(), new(source("c", 1, p).Header()), playlist.Upload{}, time.Now().Add(-playlist.Silence), func() bool { return true })
+		g.KeepNoting(g.cluster.t.Context(), new(source("c", 1, p).Header()), nil, time.Now().Add(-playlist.Silence), func() bool { return true })
 	}()
 	return over
 }

@@ -9,8 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -32,8 +30,8 @@ const (
 // A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
 // Any goroutine may call it. All times must come from time.Now in this process.
 type Claim struct {
-	// Upload, which is set before any call, is the file that the segment is a part of, if any.
-	Upload playlist.Upload
+	// Upload, if set before any call, says which file the segment is a part of so far, or returns nil.
+	Upload func() *playlist.UploadPart
 
 	client     *Client
 	group      *remote
@@ -63,7 +61,7 @@ type Claim struct {
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
 // yields gives a cause. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
 func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func() error) *Claim {
-	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, lost: make(chan struct{})}
+	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, Upload: func() *playlist.UploadPart { return nil }, lost: make(chan struct{})}
 	cl.ctx, cl.cancel = context.WithCancel(ctx)
 	cl.group.claimsMu.Lock()
 	defer cl.group.claimsMu.Unlock()
@@ -149,7 +147,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 }
 
 func (cl *Claim) lease() *pb.Command {
-	cmd, seg := cl.client.aboutNominal(cl.header, cl.Upload, cl.nominalEnd)
+	cmd, seg := cl.client.aboutNominal(cl.header, cl.Upload(), cl.nominalEnd)
 	cmd.Op = &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}
 	return cmd
 }
@@ -163,7 +161,7 @@ func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 	digest := proof.Digest(cl.client.network.Key, src)
 	cl.ended, cl.sole, cl.whole = ingested, sole, &pb.Segment{
 		Broadcast: src.Broadcast, Position: uint64(src.Position), Digest: digest[:],
-		DurationMs: src.DurationMs, Discontinuity: src.Discontinuity, Upload: playlist.Upload(trailer.Upload).Proto(),
+		DurationMs: src.DurationMs, Discontinuity: src.Discontinuity, Part: cl.Upload().Proto(),
 	}
 	if cl.asked.IsZero() {
 		return
@@ -273,18 +271,11 @@ func (cl *Claim) setDeciding(deciding bool) (open *pb.Command) {
 	return cl.open()
 }
 
-// Uploads are the files of an HTTP broadcast that a segment has a part of: the last, and how many before it.
-type Uploads struct {
-	Last    playlist.Upload
-	Earlier uint8
-}
-
 // An Offer is a listing, or a gap if it has no renditions. Its fields are those of a pb.Decide.
 type Offer struct {
 	Listing           playlist.Listing
 	Until             playlist.Time
 	Checked, Refereed bool
-	Uploads           Uploads
 	Price             uint64
 	// Expires, if set, is when the listing gets playlist.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
@@ -299,11 +290,9 @@ type Offer struct {
 func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error) {
 	open := cl.setDeciding(true)
 	defer cl.setDeciding(false)
-	seg := proto.CloneOf(open.GetOpen().Segment)
-	seg.Upload = offer.Uploads.Last.Proto()
 	decide := &pb.Decide{
-		Segment: seg, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
-		Checked: offer.Checked, Refereed: offer.Refereed, EarlierUploads: uint32(offer.Uploads.Earlier),
+		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
+		Checked: offer.Checked, Refereed: offer.Refereed,
 	}
 	if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms
@@ -322,35 +311,36 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 }
 
 // Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
-func (c *Client) Note(ctx context.Context, h *proof.Header, upload playlist.Upload, end time.Time) error {
-	cmd, seg := c.aboutNominal(h, upload, end)
+func (c *Client) Note(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
+	cmd, seg := c.aboutNominal(h, part, end)
 	cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
 	_, err := c.call(ctx, cmd)
 	return err
 }
 
-// Dispute records that an output has failed a check here. Any other gateway may then list the position, or its uploads, only as referees made it.
-func (c *Client) Dispute(ctx context.Context, h *proof.Header, uploads Uploads) error {
-	dispute := &pb.Dispute{Segment: c.aboutHeader(h, uploads.Last), EarlierUploads: uint32(uploads.Earlier)}
+// Dispute records that an output has failed a check here. Any other gateway may then list the position only as referees made it.
+func (c *Client) Dispute(ctx context.Context, h *proof.Header) error {
+	dispute := &pb.Dispute{Segment: c.aboutHeader(h)}
 	_, err := c.call(ctx, &pb.Command{Channel: h.Channel, Clock: c.clock, Op: &pb.Command_Dispute{Dispute: dispute}})
 	return err
 }
 
 // Abort makes a gap of a leased position. It is for a segment that broke off, and that nobody can send again.
 func (c *Client) Abort(ctx context.Context, h *proof.Header) error {
-	abort := &pb.Abort{Segment: c.aboutHeader(h, playlist.Upload{})}
+	abort := &pb.Abort{Segment: c.aboutHeader(h)}
 	_, err := c.call(ctx, &pb.Command{Channel: h.Channel, Clock: c.clock, Op: &pb.Command_Abort{Abort: abort}})
 	return err
 }
 
-func (c *Client) aboutHeader(h *proof.Header, upload playlist.Upload) *pb.Segment {
+func (c *Client) aboutHeader(h *proof.Header) *pb.Segment {
 	digest := proof.Digest(c.network.Key, h)
-	return &pb.Segment{Broadcast: h.Broadcast, Position: uint64(h.Position), Digest: digest[:], Upload: upload.Proto()}
+	return &pb.Segment{Broadcast: h.Broadcast, Position: uint64(h.Position), Digest: digest[:]}
 }
 
 // aboutNominal begins a command about a segment that should end then.
-func (c *Client) aboutNominal(h *proof.Header, upload playlist.Upload, end time.Time) (*pb.Command, *pb.Segment) {
-	seg := c.aboutHeader(h, upload)
+func (c *Client) aboutNominal(h *proof.Header, part *playlist.UploadPart, end time.Time) (*pb.Command, *pb.Segment) {
+	seg := c.aboutHeader(h)
+	seg.Part = part.Proto()
 	seg.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
 	return c.command(h.Channel, end.Add(-time.Duration(seg.DurationMs)*time.Millisecond)), seg
 }

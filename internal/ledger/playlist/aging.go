@@ -80,9 +80,7 @@ func (ch *channel) nextDue(version uint32) Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}
-	if len(ch.senders.fates) > 0 {
-		due = min(due, ch.heard.Add(uploadMemory))
-	}
+	due = min(due, ch.uploadLog.expires(), ch.fatesExpire())
 	if ch.announced == announcedOnAir {
 		due = min(due, ch.heard.Add(OffAir))
 	}
@@ -107,9 +105,8 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
 	}
-	if len(ch.senders.fates) > 0 && ch.heard.Add(uploadMemory) <= now {
-		ch.senders = senders{uploaders: slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(Silence) <= now })}
-	}
+	ch.uploadLog.expire(now)
+	ch.expireFates(now)
 	ch.expireLeases(now)
 	overdue := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
@@ -149,7 +146,8 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 		s := &ch.pending[n]
 		s.entry.Time = ch.shown.date(&s.entry, version)
 		ch.shown.add(&s.entry, s.source)
-		ch.noteShown(s)
+		ch.recordShown(s)
+		ch.noteFate(s)
 		shown(&s.entry)
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)

@@ -32,6 +32,7 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if bar.Ends > ch.senders.ends {
 			if !bar.Suspended { // After a suspension an uploader may go on.
+				ch.uploadLog.noteOrder(ch.broadcast.Number)
 				ch.senders.banish()
 			}
 			m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Stopped: true})

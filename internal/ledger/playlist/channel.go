@@ -49,11 +49,11 @@ type channel struct {
 	bar           Bar
 	beganUnderBar bool
 
-	shown   window
-	pending []slot // the positions from shown.next() on
-	senders senders
-	doubts  []doubt // the last few, oldest first
-	old     oldChannel
+	shown     window
+	pending   []slot // the positions from shown.next() on
+	senders   senders
+	uploadLog uploadLog
+	old       oldChannel
 
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
@@ -79,9 +79,8 @@ type slot struct {
 	exposed bool
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64
-	// file is the upload that its segment is a part of, if any.
-	file Upload
-	old  oldSlot
+	binding  binding
+	old      oldSlot
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -93,19 +92,22 @@ func (ch *channel) start(now Time, cmd *start) Result {
 	if r, answered := ch.screen(cmd); answered {
 		return r
 	}
-	if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil || r.Behind != 0 {
-		return r
+	if refusal := ch.admit(now, cmd); refusal != 0 {
+		return Result{Refusal: refusal}
 	}
+	ch.replace(now, cmd)
+	ch.uploadLog.noteStart(ch.broadcast.Number, cmd)
+	return Result{Broadcast: ch.broadcast}
+}
+
+// replace puts a Start that is admitted on air.
+func (ch *channel) replace(now Time, cmd *start) {
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
 	// One that should have ended by now was lost with its gateway.
 	if !ch.lastShouldHaveEnded(now) {
 		ch.dropArriving()
 	}
 	ch.begin(now, cmd)
-	if cmd.File.Sum != 0 {
-		ch.fateOf(cmd.File.Upload, ch.broadcast.Number).hash = cmd.File.Hash
-	}
-	return Result{Broadcast: ch.broadcast}
 }
 
 // screen answers a Start that is a repeat, or that is refused whoever is on air.
@@ -152,7 +154,7 @@ func (ch *channel) lastShouldHaveEnded(now Time) bool {
 // dropArriving frees the position of the newest broadcast's segment that has yet to end.
 func (ch *channel) dropArriving() {
 	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
-		s.file = Upload{}
+		s.binding, s.old.file = binding{}, Upload{}
 		ch.release(s)
 	}
 }
@@ -179,6 +181,9 @@ func (ch *channel) end(now Time, cmd *pb.End) Result {
 		}
 	}
 	ch.phase = ended
+	if !cmd.Stopped {
+		ch.uploadLog.owner = "" // The next broadcast need not pass through this one's gateway.
+	}
 	return Result{}
 }
 
@@ -233,7 +238,7 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 	}
 	s, gateway, listing := ch.bind(now, seg), seg.Ingested.Clock, listingOf(cmd.Listing)
 	s.hold(gateway, false)
-	earlier, until := uint8(cmd.EarlierUploads), Time(cmd.Until)
+	until := Time(cmd.Until)
 	switch {
 	case s.overdue(now):
 		return ch.giveUp(now, s)
@@ -241,9 +246,9 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 		return Result{Refusal: ErrTakenOver}
 	case listing.Gap():
 		return ch.giveUp(now, s)
-	case !cmd.Refereed && (s.disputedElsewhere(gateway) || ch.doubted(seg, earlier, true)):
+	case !cmd.Refereed && (s.disputedElsewhere(gateway) || ch.doubted(seg, true)):
 		return Result{Refusal: ErrDisputed}
-	case !cmd.Checked && ch.doubted(seg, earlier, false):
+	case !cmd.Checked && ch.doubted(seg, false):
 		return Result{Refusal: ErrTakenOver}
 	case cmd.Stale:
 		return Result{Refusal: ErrStale}

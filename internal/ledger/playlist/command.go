@@ -65,11 +65,13 @@ type segment struct {
 	Source        proof.Hash
 	DurationMs    uint32
 	Discontinuity bool
-	Upload        Upload
+	// Part is nil unless it is cut from an upload.
+	Part *UploadPart
+	oldSegment
 }
 
 func segmentOf(from origin, m *pb.Segment) *segment {
-	return &segment{from, m.Broadcast, proof.Position(m.Position), hashOf(m.Digest), m.DurationMs, m.Discontinuity, uploadOf(m.Upload)}
+	return &segment{from, m.Broadcast, proof.Position(m.Position), hashOf(m.Digest), m.DurationMs, m.Discontinuity, uploadPartOf(m.Part), oldSegment{}}
 }
 
 // A start is a pb.Start with the origin of its command.
@@ -81,11 +83,11 @@ type start struct {
 	Announce    Announcement
 	LeastNumber uint64
 	Sender      Sender
-	File        File
+	UploadEpoch uint64
 }
 
 func startOf(from origin, m *pb.Start) *start {
-	return &start{from, nonce(m.Nonce), ladderOf(m.Ladder), m.Session, Announcement(m.Announce), m.LeastNumber, senderOf(m.Sender), fileOf(m.File)}
+	return &start{from, nonce(m.Nonce), ladderOf(m.Ladder), m.Session, Announcement(m.Announce), m.LeastNumber, senderOf(m.Sender), m.UploadEpoch}
 }
 
 // SegmentOf returns the segment that a command is about, or nil.
@@ -126,10 +128,8 @@ func Valid(cmd *pb.Command) bool {
 		return len(op.Start.Nonce) == len(nonce{}) && validLadder(op.Start.Ladder)
 	case *pb.Command_Report:
 		return reportOf(op.Report).valid()
-	case *pb.Command_Uploaded:
-		return op.Uploaded.Upload.GetSum() != 0
-	case *pb.Command_Attribute:
-		return op.Attribute.File.GetUpload().GetSum() != 0
+	case *pb.Command_UploadClaim:
+		return short(op.UploadClaim.Gateway) && short(op.UploadClaim.Displaces)
 	}
 	return cmd.Op != nil
 }
@@ -161,14 +161,13 @@ type Result struct {
 	Refusal Refusal
 	// Broadcast answers Start.
 	Broadcast Broadcast
-	// Attribution answers Attribute. So does Listed, and a Start too, if all of its upload is listed.
-	Attribution Attribution
-	Listed      *ListedUpload
+	// Uploads answers UploadClaim.
+	Uploads *Uploads
 	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
-	// Behind is the clock of the gateway that the command must wait for, or 0, and At, for a Start, the position which that holds.
+	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.
 	// They are for the leader, which keeps such an answer back.
 	Behind uint64
 	At     proof.Position

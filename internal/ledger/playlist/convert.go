@@ -128,48 +128,13 @@ func senderOf(m *pb.Sender) Sender {
 	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds()}
 }
 
-// Proto returns nil for no upload.
-func (u Upload) Proto() *pb.Upload {
-	if u.Sum == 0 {
-		return nil
-	}
-	return &pb.Upload{Number: u.Number, Sum: u.Sum}
-}
-
-func uploadOf(m *pb.Upload) Upload {
-	if m.GetSum() == 0 {
-		return Upload{}
-	}
-	return Upload{m.Number, m.Sum}
-}
-
-// Proto returns nil for no file.
-func (f *File) Proto() *pb.File {
-	if f == nil {
-		return nil
-	}
-	return &pb.File{
-		Upload: f.Upload.Proto(), Hash: f.Hash, Key: f.Key, Name: f.Name, Shape: f.Shape, Host: f.Host, First: uint32(f.First), Last: uint32(f.Last),
-		StepMs: uint32(f.StepMs), Counters: uint32(f.Counters), NextCounters: uint32(f.NextCounters),
-	}
-}
-
-func fileOf(m *pb.File) File {
-	if m == nil {
-		return File{}
-	}
-	marks := Marks{m.Key, m.Name, m.Shape, m.Host, Stamp(m.First), Stamp(m.Last), uint16(m.StepMs), uint16(m.Counters), uint16(m.NextCounters)}
-	return File{uploadOf(m.Upload), m.Hash, marks}
-}
-
 // Encode returns the part of a result that goes to the gateway.
 func (r *Result) Encode() []byte {
 	m := &pb.Result{
 		Refusal: uint32(r.Refusal), Reopened: r.Reopened, DueInMs: uint64(r.DueIn.Milliseconds()),
 		Broadcast: r.Broadcast.Number, Next: uint64(r.Broadcast.Next),
 		Notices: convert(r.Notices, Notice.proto), Dropped: r.Dropped, Refused: r.Refused,
-		Listed: r.Listed != nil, ListedPartly: r.Listed != nil && r.Listed.Partial,
-		NewestBroadcast: r.Attribution.Newest, Ended: r.Attribution.Ended, Joins: r.Attribution.Joins,
+		Uploads: r.Uploads.proto(),
 	}
 	if r.Entry != nil {
 		m.Entry = r.Entry.proto()
@@ -185,13 +150,10 @@ func DecodeResult(data []byte) (Result, error) {
 		Refusal: Refusal(m.Refusal), Reopened: m.Reopened, DueIn: time.Duration(m.DueInMs) * time.Millisecond,
 		Broadcast: Broadcast{m.Broadcast, proof.Position(m.Next)},
 		Notices:   convert(m.Notices, noticeOf), Dropped: m.Dropped, Refused: m.Refused,
-		Attribution: Attribution{m.NewestBroadcast, m.Ended, m.Joins},
+		Uploads: uploadsOf(m.Uploads),
 	}
 	if m.Entry != nil {
 		r.Entry = new(entryOf(m.Entry))
-	}
-	if m.Listed {
-		r.Listed = &ListedUpload{m.ListedPartly}
 	}
 	return r, err
 }

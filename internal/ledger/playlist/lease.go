@@ -82,10 +82,7 @@ func (s *slot) accepts(gateway uint64, cmd *pb.Decide) bool {
 // severalGateways stands in for the clock of a disputer, once there are two.
 const severalGateways = math.MaxUint64
 
-func (ch *channel) dispute(seg *segment, earlierUploads uint8) Result {
-	if seg.Upload.Sum != 0 {
-		ch.addDoubt(doubt{seg.firstUpload(earlierUploads), seg.Upload.Number, seg.Broadcast, true})
-	}
+func (ch *channel) dispute(seg *segment) Result {
 	switch s, gateway := ch.slot(seg.Position), seg.Ingested.Clock; {
 	case s == nil, s.disputer == gateway:
 	case s.disputer == 0:

@@ -125,7 +125,7 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	case *pb.Command_Told:
 		m.catchUp(toldOf(cmd.Channel, op.Told.Broadcast, Turn(op.Told.Turn), op.Told.Times), out)
 	default:
-		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetAttribute() != nil
+		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetUploadClaim() != nil
 		ch, refusal := m.channel(cmd.Channel, mayBeNew)
 		if refusal != 0 {
 			return Result{Refusal: refusal}
@@ -156,7 +156,12 @@ func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
 func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome) Result {
 	from := originOf(cmd)
 	if about := SegmentOf(cmd); about != nil {
-		return ch.runOnSegment(m.now, hour, cmd, segmentOf(from, about))
+		seg := segmentOf(from, about)
+		run := func() Result { return ch.runOnSegment(m.now, hour, cmd, seg) }
+		if seg.Part != nil {
+			return ch.takeUploadPart(m.now, cmd, seg, run)
+		}
+		return run()
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Start:
@@ -169,12 +174,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return m.leap(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
 	case *pb.Command_Bar:
 		return m.bar(ch, barOf(op.Bar))
-	case *pb.Command_Uploaded:
-		return ch.noteWhole(op.Uploaded.Broadcast, uploadOf(op.Uploaded.Upload), op.Uploaded.Hash, op.Uploaded.Segments)
-	case *pb.Command_Attribute:
-		return ch.inquire(m.now, from, new(fileOf(op.Attribute.File)), op.Attribute.Closing)
-	case *pb.Command_Finish:
-		return m.finish(ch, uploadOf(op.Finish.Last))
+	case *pb.Command_UploadClaim:
+		return Result{Uploads: ch.claimUploads(m.now, op.UploadClaim, cmd.Clock)}
 	}
 	return Result{Refusal: ErrInvalid}
 }
@@ -182,7 +183,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 func (ch *channel) runOnSegment(now Time, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Dispute:
-		return ch.dispute(seg, uint8(op.Dispute.EarlierUploads))
+		return ch.dispute(seg)
 	case *pb.Command_Abort:
 		return ch.abort(now, seg)
 	case *pb.Command_Note:
@@ -196,11 +197,10 @@ func (ch *channel) runOnSegment(now Time, hour uint32, cmd *pb.Command, seg *seg
 		holder := ch.behind(seg)
 		r = ch.keepWaiting(now, seg, holder, ch.open(now, seg, holder != 0, op.Open.Sole))
 	}
-	ch.notePosition(seg)
 	return r
 }
 
-// hasBroadcast is false for a channel that is unknown, or has only a bar or uploaders.
+// hasBroadcast is false for a channel that is unknown, or has only a bar or an owner of its uploads.
 func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number > 0 }
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.

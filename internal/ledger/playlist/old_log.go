@@ -54,11 +54,10 @@ type oldCommand struct {
 	LeastNumber uint64
 	Stopped     bool
 
-	UploadHash     uint64
-	Segments       uint32
-	Marks          Marks
-	Closing        bool
-	EarlierUploads uint8
+	UploadHash uint64
+	Segments   uint32
+	Marks      Marks
+	Closing    bool
 
 	Bar    Bar
 	Round  *oldRound

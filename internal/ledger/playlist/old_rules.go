@@ -20,12 +20,15 @@ type (
 		firstUpload Upload
 		// uploads has the last few that were listed before version 5, oldest first.
 		uploads []listedUpload
+		doubts  []doubt // the last few, oldest first
 	}
 	oldSlot struct {
 		// sentMs is the latest of a holder.
 		sentMs uint32
 		// upload is the one that its segment ends in, and retried the lowest that a later broadcast began with.
 		upload, retried Upload
+		// file is the upload that its segment is a part of, in version 5.
+		file Upload
 	}
 	// collector is the clock of the gateway that has the first notices, until the given time.
 	oldOutbox struct {
@@ -43,6 +46,7 @@ func (m *Machine) upgradeTo6() {
 	m.levelRevisions()
 	for _, ch := range m.channels {
 		ch.adoptListed()
+		ch.adoptFates()
 		ch.old = oldChannel{}
 		for i := range ch.pending {
 			ch.pending[i].old = oldSlot{}
@@ -156,7 +160,10 @@ func (m *Machine) runOldOn(ch *channel, cmd *oldCommand, hour uint32, out *Outco
 	case opFinish:
 		m.finish(ch, cmd.Upload)
 	case opDispute:
-		ch.dispute(&cmd.segment, cmd.EarlierUploads)
+		if cmd.Upload.Sum != 0 {
+			ch.addDoubt(doubt{cmd.firstUpload(), cmd.Upload.Number, cmd.Broadcast, true})
+		}
+		ch.dispute(&cmd.segment)
 	case opYield, opAbort:
 		// A Yield left its position to another gateway, unless the broadcast was fenced.
 		if s := ch.slot(cmd.Position); s != nil && (cmd.Op == opAbort || s.lease.broadcast != ch.broadcast.Number) {
@@ -177,12 +184,12 @@ func (m *Machine) runOldOn(ch *channel, cmd *oldCommand, hour uint32, out *Outco
 func (cmd *oldCommand) file() *File { return &File{cmd.Upload, cmd.UploadHash, cmd.Marks} }
 
 func (m *Machine) startOld(ch *channel, cmd *oldCommand) {
-	asked := &start{cmd.origin, cmd.Nonce, cmd.Ladder, cmd.Session, cmd.Announce, cmd.LeastNumber, cmd.Sender, *cmd.file()}
+	asked := &oldStart{&start{cmd.origin, cmd.Nonce, cmd.Ladder, cmd.Session, cmd.Announce, cmd.LeastNumber, cmd.Sender, 0}, *cmd.file()}
 	last := ch.broadcast.Number
 	if m.version == version5 {
-		m.start(ch, asked)
+		m.announceStart(ch, asked.start, func(now Time, _ *start) Result { return ch.startV5(now, asked) })
 	} else {
-		m.announceStart(ch, asked, func(now Time, asked *start) Result { return ch.startV4(now, asked, cmd.beforeV4) })
+		m.announceStart(ch, asked.start, func(now Time, _ *start) Result { return ch.startV4(now, asked, cmd.beforeV4) })
 		ch.announcesGaps, ch.debuts = false, nil
 	}
 	if ch.broadcast.Number != last {
@@ -190,9 +197,9 @@ func (m *Machine) startOld(ch *channel, cmd *oldCommand) {
 	}
 }
 
-func (ch *channel) startV4(now Time, cmd *start, beforeV4 bool) Result {
+func (ch *channel) startV4(now Time, cmd *oldStart, beforeV4 bool) Result {
 	u := cmd.File.Upload
-	if _, answered := ch.screen(cmd); answered || !ch.takeUpload(now, u) {
+	if _, answered := ch.screen(cmd.start); answered || !ch.takeUpload(now, u) {
 		return Result{}
 	}
 	if !beforeV4 {
@@ -202,7 +209,7 @@ func (ch *channel) startV4(now Time, cmd *start, beforeV4 bool) Result {
 		ch.dropArriving()
 	}
 	ch.dropRetried(now, u)
-	ch.begin(now, cmd)
+	ch.begin(now, cmd.start)
 	return Result{}
 }
 
@@ -230,7 +237,7 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 	default:
 		r = ch.decide(m.now, hour, seg, &pb.Decide{
 			Sole: cmd.Sole, Listing: cmd.Listing.Proto(), Until: uint64(cmd.Until), Price: cmd.Price,
-			Checked: cmd.Checked, Refereed: cmd.Refereed, EarlierUploads: uint32(cmd.EarlierUploads), Stale: cmd.Stale,
+			Checked: cmd.Checked, Refereed: cmd.Refereed, Stale: cmd.Stale,
 		})
 	}
 	s := ch.slot(cmd.Position)

@@ -97,7 +97,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	if version >= 3 {
 		ch.bar.fields(c)
 		c.Bool(&ch.beganUnderBar)
-		canon.List(c, &ch.doubts, maxDoubts)
+		canon.List(c, &ch.old.doubts, maxDoubts)
 		list(c, &ch.sessions, rememberedSessions, func(s *session, c *canon.Codec) { canon.U64(c, s) })
 	}
 	if version >= 4 {
@@ -156,7 +156,7 @@ func (s *slot) fields(c *canon.Codec, version uint8) {
 	}
 	c.Bool(&s.exposed)
 	if s.old.upload.Fields(c); version >= 4 {
-		s.file.Fields(c)
+		s.old.file.Fields(c)
 	}
 }
 

@@ -42,7 +42,7 @@ func (ch *channel) noteListed(u Upload, e *Entry) {
 	if u.Sum == 0 {
 		return
 	}
-	recent := ch.old.uploads[max(0, len(ch.old.uploads)-ReplayUploads/2):]
+	recent := ch.old.uploads[max(0, len(ch.old.uploads)-replayUploads/2):]
 	if i := slices.IndexFunc(recent, func(l listedUpload) bool { return l.Upload == u }); i >= 0 {
 		recent[i].Ms, recent[i].Position = recent[i].Ms+e.DurationMs, max(recent[i].Position, e.Position)
 		return
@@ -59,14 +59,14 @@ func (ch *channel) takeUpload(now Time, u Upload) bool {
 	if n := len(ch.old.uploads); n > 0 {
 		oldest, newest := ch.old.uploads[0].Number, ch.old.uploads[n-1].Number
 		for i, l := range slices.Backward(ch.old.uploads) {
-			first := i == 0 || u.Number <= 1 || ch.old.uploads[i-1].Number >= u.Number+ReplayUploads
-			if replay := first && (ch.phase != onAir || newest >= u.Number+ReplayUploads); l.Upload == u && !replay {
+			first := i == 0 || u.Number <= 1 || ch.old.uploads[i-1].Number >= u.Number+replayUploads
+			if replay := first && (ch.phase != onAir || newest >= u.Number+replayUploads); l.Upload == u && !replay {
 				return false
 			}
 		}
 		if u.Number <= newest {
 			used := slices.ContainsFunc(ch.old.uploads, func(l listedUpload) bool { return l.Number == u.Number })
-			if !used && u.Number+ReplayUploads/2 > oldest && ch.phase == onAir && now < ch.heard.Add(uploaderIdle) {
+			if !used && u.Number+replayUploads/2 > oldest && ch.phase == onAir && now < ch.heard.Add(uploaderIdle) {
 				return false
 			}
 			ch.old.uploads = nil // The encoder numbers afresh.

@@ -19,11 +19,12 @@ const (
 	ErrSuspended
 	ErrStale
 	ErrReplayed
-	ErrGap
+	errOldGap
 	ErrOnItsWay
 	ErrYields
-	ErrUnsure
-	ErrAlike
+	errOldUnsure
+	errOldAlike
+	ErrNotOwner
 )
 
 func (r Refusal) Error() string {
@@ -52,16 +53,13 @@ func (r Refusal) Error() string {
 		return "the listing waited too long for the ledger; review its outputs, and offer it again"
 	case ErrReplayed:
 		return "the connection is a copy of an earlier one; someone may be overhearing the encoder"
-	case ErrGap:
-		return "the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next"
 	case ErrOnItsWay:
-		return "an upload is still on its way through another gateway; send this again"
+		return "it does not show yet whether the sender on air is still there; ask again"
 	case ErrYields:
 		return "another sender is on air, and this first segment is no cause to replace it; start with a later one"
-	case ErrUnsure:
-		return "it does not show yet whose the upload is; send it again"
-	case ErrAlike:
-		return "two senders are both refused, because nothing shows whose a file is"
+	case ErrNotOwner:
+		return "another gateway has taken over the channel's uploads; send this again"
+	case errOldGap, errOldUnsure, errOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

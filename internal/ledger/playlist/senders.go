@@ -1,7 +1,6 @@
 package playlist
 
 import (
-	"slices"
 	"time"
 )
 
@@ -35,97 +34,44 @@ type senders struct {
 	since     Time
 	// ends is the Sender's of the newest broadcast, which no order up to that is meant for.
 	ends uint64
-	// fates has the last uploads, oldest first. So many of them are earlier senders'.
-	fates   []fate
-	earlier uint8
-	// uploaders has the last few that have sent a file, on air or not.
-	uploaders []uploader
-	tie       tie
+	oldSenders
 }
 
-func (s senders) clone() senders {
-	s.fates, s.uploaders = slices.Clone(s.fates), slices.Clone(s.uploaders)
-	return s
-}
-
-// admit refuses a Start, or has it wait, or makes its sender the newest. The result is then zero.
-func (ch *channel) admit(now Time, cmd *start) Result {
-	s := &ch.senders
-	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
-	goesOn, wasReplaced := own, !own && cmd.Sender.Follows != 0
-	var u *uploader
-	var w wrap
-	if cmd.File.Sum != 0 {
-		var r Result
-		v := &visit{&cmd.File, cmd.began(now), cmd.Ingested.Clock}
-		if u, r = ch.attribute(now, v); r.Refusal != 0 || r.Listed != nil {
-			return r
-		}
-		w = ch.wrapOf(u, v)
-		goesOn, wasReplaced = u.role == incumbent && ch.phase != ended, false
+// admit refuses a Start, or makes its sender the newest.
+func (ch *channel) admit(now Time, cmd *start) Refusal {
+	s, uploads := &ch.senders, cmd.UploadEpoch != 0
+	if uploads && cmd.UploadEpoch != ch.uploadLog.epoch {
+		return ErrNotOwner
+	}
+	if cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended {
+		s.ends = cmd.Sender.Ends
+		return 0 // It replaces only itself, however long it has lain unread.
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
-	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), !goesOn && ch.sending(now)
-	_, replay := ch.repeated(&cmd.File)
+	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), ch.sending(now)
 	switch {
-	case unread > UnreadLimit && w != noWrap && w != wrapReady && now < since.Add(unread+catchingUp):
-		return Result{Refusal: ErrUnsure}
-	case goesOn && own, unread > UnreadLimit && w >= wrapAdjoins: // It replaces only itself, however long it has lain unread.
 	case cmd.Sender.Gone && recent:
-		return Result{Refusal: ErrFenced}
+		return ErrFenced
 	case unread >= Deadline, unread > UnreadLimit && recent:
-		return Result{Refusal: ErrStale}
-	case contested && (wasReplaced || s.since > since.Add(sameMoment)):
-		if u != nil {
-			u.role = outsider
-		}
-		return Result{Refusal: ErrFenced}
-	case contested && cmd.Sender.Yields && !replay:
-		if refusal := ch.yield(now, since, cmd); refusal != 0 {
-			return Result{Refusal: refusal}
+		return ErrStale
+	case contested && (cmd.Sender.Follows != 0 || s.since > since.Add(sameMoment)):
+		return ErrFenced
+	case contested && cmd.Sender.Yields:
+		if refusal := ch.yield(now, since, !uploads && ch.uploadLog.broadcast != ch.broadcast.Number); refusal != 0 {
+			return refusal
 		}
 	}
-	if !goesOn {
-		// One whose broadcast was ended for it may well be alive.
-		s.seat(u, ch.phase == ended && cmd.Sender.Ends <= s.ends)
-	}
-	return ch.succeed(now, cmd, goesOn)
+	s.connected, s.since, s.ends = cmd.Ingested, since, cmd.Sender.Ends
+	return 0
 }
 
 // began returns when a Start's sender connected.
 func (cmd *start) began(now Time) Time { return now - min(now, Time(cmd.AgeMs)) }
 
-// succeed makes way for a Start that is admitted. goesOn says that it is from the newest sender, which may have to wait for its last gateway.
-func (ch *channel) succeed(now Time, cmd *start, goesOn bool) Result {
-	s, u := &ch.senders, cmd.File.Upload
-	if goesOn {
-		if r := ch.awaitHolder(now, cmd); r.Behind != 0 {
-			return r
-		}
-	}
-	ch.doubtRetries(u)
-	if !goesOn {
-		if run := s.run(); len(run) > 0 {
-			run[0].over = !ch.sending(now)
-		}
-		// A file that is sent again from its start brings the same uploads, which are no retries. A full list may have lost that start.
-		if _, replay := ch.repeated(&cmd.File); replay || u.Sum != 0 && len(s.fates) == rememberedUploads {
-			s.fates = nil
-		}
-		s.earlier, s.connected, s.since = uint8(len(s.fates)), cmd.Ingested, cmd.began(now)
-	} else if u.Sum != 0 {
-		// Nobody may list these now, and as gaps they would stand before their own retries.
-		ch.pending = ch.pending[:ch.freeable(u)]
-		s.fates = s.fates[:int(s.earlier)+len(slices.DeleteFunc(s.run(), func(f fate) bool { return f.Number >= u.Number }))]
-	}
-	s.ends = cmd.Sender.Ends
-	return Result{}
-}
-
 // yield refuses a first segment that is no cause to replace a sender, if one is there. A stream that has not been heard
 // since the new one connected may be that very encoder, which has moved or reconnected. Its next segment shows that.
-func (ch *channel) yield(now, since Time, cmd *start) Refusal {
-	streams := cmd.File.Sum == 0 && len(ch.senders.run()) == 0
+// streams says that neither is an uploader.
+func (ch *channel) yield(now, since Time, streams bool) Refusal {
 	switch {
 	case !ch.hasBroadcast():
 		return 0

@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // Freeze returns a function that writes the state as it is now, and may run beside later calls.
@@ -40,8 +39,8 @@ func (m *Machine) Freeze() func(io.Writer) error {
 
 // detach has a copy of a channel stop sharing what commands change in place.
 func (ch *channel) detach() {
-	ch.pending, ch.doubts, ch.debuts = slices.Clone(ch.pending), slices.Clone(ch.doubts), slices.Clone(ch.debuts)
-	ch.senders, ch.old.uploads = ch.senders.clone(), slices.Clone(ch.old.uploads)
+	ch.pending, ch.uploadLog, ch.debuts = slices.Clone(ch.pending), ch.uploadLog.clone(), slices.Clone(ch.debuts)
+	ch.senders, ch.old.uploads, ch.old.doubts = ch.senders.clone(), slices.Clone(ch.old.uploads), slices.Clone(ch.old.doubts)
 }
 
 func (m *Machine) header() []byte {
@@ -136,7 +135,7 @@ func (ch *channel) proto() *pb.Channel {
 		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
 		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
-		Uploads: canon.Append(nil, (*uploadState)(ch)),
+		Uploads: ch.uploadLog.proto(),
 	}
 }
 
@@ -149,7 +148,8 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		phase: phase(m.Phase), heard: Time(m.Heard), lifetime: Time(m.Lifetime),
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
-		senders: senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds},
+		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds},
+		uploadLog: uploadLogOf(m.Uploads),
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {
@@ -159,7 +159,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 	if !ch.shown.restore(shown, sources) || !ch.usage.restore(m.Usage) || !ch.inOrder() || ch.phase > ended {
 		return nil, errors.New("its parts do not fit together")
 	}
-	return ch, canon.Unmarshal(m.Uploads, (*uploadState)(ch))
+	return ch, nil
 }
 
 // inOrder reports whether the pending positions follow those that are shown.
@@ -172,19 +172,11 @@ func (ch *channel) inOrder() bool {
 	return true
 }
 
-// uploadState is the part of a channel that knows its uploads.
-type uploadState channel
-
-func (u *uploadState) Fields(c *canon.Codec) {
-	u.senders.uploadFields(c)
-	canon.List(c, &u.doubts, maxDoubts)
-}
-
 func (s slot) proto() *pb.Slot {
 	return &pb.Slot{
 		Entry: s.entry.proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
 		LeaseHeader: s.lease.header[:], LeaseBroadcast: s.lease.broadcast, LeaseExpires: uint64(s.lease.expires),
-		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, File: s.file.Proto(),
+		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, Binding: s.binding.proto(),
 	}
 }
 
@@ -192,7 +184,7 @@ func slotOf(m *pb.Slot) slot {
 	return slot{
 		entry: entryOf(m.Entry), decided: m.Decided, source: hashOf(m.Source), deadline: Time(m.Deadline), ingested: readingOf(m.Ingested), ageUnknown: m.AgeUnknown,
 		lease:  lease{hashOf(m.LeaseHeader), m.LeaseBroadcast, Time(m.LeaseExpires)},
-		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, file: uploadOf(m.File),
+		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, binding: bindingOf(m.Binding),
 	}
 }
 

@@ -23,11 +23,11 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
 //	skip BROADCAST NEXT            lease, note, dispute or abort BROADCAST POSITION HEADER
-//	bar ENDS                       whole BROADCAST SEGMENTS      whose      closes      finish
+//	bar ENDS                       claim (the uploads)      ask (who has them)
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, clock=MS (of its file 0), name=N, host=N, key=N, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, fresh=1, and for elect, lost=GATEWAY
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=SERIAL, part=INDEX, last=1,
+// epoch=N, displaces=GATEWAY, renew=1, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, sole=1, stale=1, suspended=1, fresh=1, and for elect, lost=GATEWAY
 // and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
@@ -65,18 +65,10 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		require.NoError(t, err)
 		return n
 	}
-	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1, "hash": 1}
+	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1}
 	for _, word := range words {
 		if name, value, ok := strings.Cut(word, "="); ok {
 			option[name] = number(value)
-		}
-	}
-	var file File
-	if number, ok := option["upload"]; ok {
-		first := Stamp((option["clock"] + number*option["ms"]) * 45)
-		file = File{
-			Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"] * option["sum"]),
-			Marks{Key: uint32(option["key"]), Name: uint32(option["name"]), Host: uint32(option["host"]), First: first, Last: first + Stamp(option["ms"]*45)},
 		}
 	}
 	via := uint64(option["via"])
@@ -93,14 +85,13 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		return fmt.Sprint("void=", l.machine.Apply(&pb.Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
 	case "start":
 		cmd.Op = newStart("c", words[1]).Op
-		cmd.GetStart().File = file.Proto()
+		cmd.GetStart().UploadEpoch = uint64(option["epoch"])
 		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"])}.Proto()
-	case "whole":
-		cmd.Op = &pb.Command_Uploaded{Uploaded: &pb.Uploaded{Broadcast: uint64(number(words[1])), Segments: uint32(number(words[2])), Upload: file.Upload.Proto(), Hash: file.Hash}}
-	case "whose", "closes":
-		cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: file.Proto(), Closing: words[0] == "closes"}}
-	case "finish":
-		cmd.Op = &pb.Command_Finish{Finish: &pb.Finish{Last: file.Upload.Proto()}}
+	case "claim":
+		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1}
+		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
+	case "ask":
+		cmd.Op = &pb.Command_UploadClaim{UploadClaim: new(pb.UploadClaim)}
 	case "bar":
 		cmd = newBar("c", Bar{uint64(number(words[1])), option["suspended"] == 1, option["fresh"] == 1})
 	case "end":
@@ -111,28 +102,25 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		position := proof.Position(number(words[2]))
 		cmd = l.openOf("c", uint64(number(words[1])), position, words[3], via, option["age"])
 		seg := SegmentOf(cmd)
-		seg.DurationMs, seg.Discontinuity, seg.Upload = uint32(option["ms"]), option["break"] == 1, file.Upload.Proto()
+		seg.DurationMs, seg.Discontinuity = uint32(option["ms"]), option["break"] == 1
+		if serial := uint64(option["upload"]); serial != 0 {
+			seg.Part = (&UploadPart{uint64(option["epoch"]), serial, UploadFile{Number: serial, Hash: 1}, uint32(option["part"]), option["last"] == 1}).Proto()
+		}
 		if option["waits"] == 0 {
 			cmd.Displaces = l.holder("c", position)
 		}
 		cmd = l.playSegment(words[0], cmd, option)
 	}
 	r := l.apply(cmd).Results[0]
-	if cmd.GetStart() != nil && r.Behind != 0 && option["waits"] == 0 {
-		cmd.Displaces = r.Behind
-		r = l.apply(cmd).Results[0]
-	}
 	switch {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS", "UNSURE", "ALIKE"}[r.Refusal]
-	case r.Listed != nil:
-		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS", "UNSURE", "ALIKE", "NOT-OWNER"}[r.Refusal]
+	case r.Uploads != nil:
+		return describeUploads(r.Uploads)
 	case r.Behind != 0:
 		return fmt.Sprint("behind ", r.Behind)
 	case cmd.GetStart() != nil:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
-	case r.Attribution.Joins:
-		return "joins"
 	case r.Reopened:
 		return "reopened"
 	case r.Entry == nil:
@@ -156,13 +144,39 @@ func (l *leader) playSegment(step string, cmd *pb.Command, option map[string]int
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Open:
 		op.Open.Sole = option["sole"] == 1
-	case *pb.Command_Dispute:
-		op.Dispute.EarlierUploads = uint32(option["earlier"])
 	case *pb.Command_Decide:
 		op.Decide.Checked, op.Decide.Refereed = option["checked"] >= 1, option["checked"] == 2
-		op.Decide.Sole, op.Decide.Stale, op.Decide.EarlierUploads = option["sole"] == 1, option["stale"] == 1, uint32(option["earlier"])
+		op.Decide.Sole, op.Decide.Stale = option["sole"] == 1, option["stale"] == 1
 	}
 	return cmd
+}
+
+// describeUploads gives the owner and its epoch, and then what has become of each upload.
+func describeUploads(u *Uploads) string {
+	text := fmt.Sprintf("%s@%d", u.Owner, u.Epoch)
+	if u.HandedOver {
+		text += " handed-over"
+	}
+	if u.Ordered {
+		text += " ordered"
+	}
+	for _, r := range u.Records {
+		state := "broken"
+		switch {
+		case r.Resumable:
+			state = fmt.Sprint("resumable-at-", r.At)
+		case r.Pending:
+			state = "pending"
+		case r.Gap:
+			state = "gap"
+		case r.Whole() && r.Partial:
+			state = "partial"
+		case r.Whole():
+			state = "whole"
+		}
+		text += fmt.Sprintf(" %d:%s", r.Serial, state)
+	}
+	return text
 }
 
 func describe(v *View) string {

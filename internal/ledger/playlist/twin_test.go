@@ -64,25 +64,25 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	p := next - min(next, proof.Position(rapid.IntRange(0, 2).Draw(t, "back")))
 	gateway := rapid.Uint64Range(1, testGateways).Draw(t, "gateway")
 	cmd := l.openOf(name, broadcast, p, fmt.Sprint(p), gateway, 0)
-	upload := Upload{Number: uint64(p), Sum: rapid.Uint32Range(0, 1).Draw(t, "sum")}.Proto()
-	SegmentOf(cmd).Upload = upload
-	file := &pb.File{
-		Upload: upload, Hash: rapid.Uint64Range(1, 2).Draw(t, "hash"),
-		Name: rapid.Uint32Range(0, 1).Draw(t, "name"), First: uint32(p * 90_000), Last: uint32(p*90_000 + 90_000),
+	part := &UploadPart{
+		Epoch: rapid.Uint64Range(0, 2).Draw(t, "epoch"), Serial: rapid.Uint64Range(0, 1).Draw(t, "upload") * uint64(p+1), Last: rapid.Bool().Draw(t, "last"),
+		File: UploadFile{Sender: 1, Host: 2, Stem: 3, Pattern: 4, Number: uint64(p), Opening: 5, Hash: rapid.Uint64Range(0, 1).Draw(t, "hash"), Begin: 6, End: 7, Counters: 8, NextCounters: 9},
 	}
+	SegmentOf(cmd).Part = part.Proto()
 	bar := Bar{Ends: rapid.Uint64Range(0, 3).Draw(t, "ends"), Suspended: rapid.Bool().Draw(t, "suspended")}
 	turn := uint32(rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn"))
-	rare := strings.Fields("start list attribute open lease note dispute abort end skip leap bar forget collect announce report told uploaded finish none")
+	rare := strings.Fields("start list claim open lease note dispute abort end skip leap bar forget collect announce report told none")
 	switch op := rapid.OneOf(rapid.SampledFrom(rare[:3]), rapid.SampledFrom(rare)).Draw(t, "op"); op {
 	case "start":
 		cmd.Op = newStart(name, fmt.Sprint(rapid.Byte().Draw(t, "nonce"))).Op
 		start := cmd.GetStart()
-		start.Announce, start.File = rapid.Uint32Range(0, 2).Draw(t, "announce"), file
+		start.Announce, start.UploadEpoch = rapid.Uint32Range(0, 2).Draw(t, "announce"), part.Epoch
 		start.Sender = &pb.Sender{UnreadMs: rapid.SampledFrom([]uint32{0, 0, 2000}).Draw(t, "unread"), Follows: rapid.Uint64Range(0, broadcast).Draw(t, "follows")}
 	case "list":
 		return decideOf(cmd, listingBy("gateway"), l.machine.Now()+30_000)
-	case "attribute":
-		cmd.Op = &pb.Command_Attribute{Attribute: &pb.Attribute{File: file}}
+	case "claim":
+		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew")}
+		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
 	case "end":
 		return newEnd(name, broadcast, p)
 	case "skip":
@@ -104,10 +104,6 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 		cmd.Op = &pb.Command_Report{Report: &pb.Report{Turn: turn}}
 	case "told":
 		cmd.Op = &pb.Command_Told{Told: &pb.Told{Broadcast: broadcast, Turn: turn}}
-	case "uploaded":
-		cmd.Op = &pb.Command_Uploaded{Uploaded: &pb.Uploaded{Broadcast: broadcast, Upload: upload, Hash: file.Hash, Segments: 1}}
-	case "finish":
-		cmd.Op = &pb.Command_Finish{Finish: &pb.Finish{Last: upload}}
 	case "none":
 		cmd.Op = nil
 	default:

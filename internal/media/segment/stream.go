@@ -29,14 +29,6 @@ type Trailer struct {
 	Source proof.Source
 	// Ingested is when the last byte was in hand, on this machine's monotonic clock. The 6 s count from it.
 	Ingested time.Time
-	// If its stream comes in files, BeganIn is the one that it begins in, and Upload the one that it ends in.
-	BeganIn, Upload Upload
-}
-
-// An Upload names a file by its number and a checksum that is never 0.
-type Upload struct {
-	Number uint64
-	Sum    uint32
 }
 
 // A Snapshot is what a Stream's readers may see at one moment.

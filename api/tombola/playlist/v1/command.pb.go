@@ -145,7 +145,7 @@ type Command struct {
 	// The leader's upper bound on the time from that moment to the making of the batch.
 	AgeMs uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs" json:"age_ms,omitempty"`
 	// The leader's word that the gateway with this clock is gone, or has let the position go.
-	// Behind any other holder, a Lease, an Open or the Start of a retry waits.
+	// Behind any other holder, a Lease or an Open waits.
 	Displaces uint64 `protobuf:"fixed64,5,opt,name=displaces" json:"displaces,omitempty"`
 	// Types that are valid to be assigned to Op:
 	//
@@ -165,9 +165,7 @@ type Command struct {
 	//	*Command_Announce
 	//	*Command_Report
 	//	*Command_Told
-	//	*Command_Uploaded
-	//	*Command_Attribute
-	//	*Command_Finish
+	//	*Command_UploadClaim
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -389,28 +387,10 @@ func (x *Command) GetTold() *Told {
 	return nil
 }
 
-func (x *Command) GetUploaded() *Uploaded {
+func (x *Command) GetUploadClaim() *UploadClaim {
 	if x != nil {
-		if x, ok := x.Op.(*Command_Uploaded); ok {
-			return x.Uploaded
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetAttribute() *Attribute {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Attribute); ok {
-			return x.Attribute
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetFinish() *Finish {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Finish); ok {
-			return x.Finish
+		if x, ok := x.Op.(*Command_UploadClaim); ok {
+			return x.UploadClaim
 		}
 	}
 	return nil
@@ -484,16 +464,8 @@ type Command_Told struct {
 	Told *Told `protobuf:"bytes,25,opt,name=told,oneof"`
 }
 
-type Command_Uploaded struct {
-	Uploaded *Uploaded `protobuf:"bytes,26,opt,name=uploaded,oneof"`
-}
-
-type Command_Attribute struct {
-	Attribute *Attribute `protobuf:"bytes,27,opt,name=attribute,oneof"`
-}
-
-type Command_Finish struct {
-	Finish *Finish `protobuf:"bytes,28,opt,name=finish,oneof"`
+type Command_UploadClaim struct {
+	UploadClaim *UploadClaim `protobuf:"bytes,26,opt,name=upload_claim,json=uploadClaim,oneof"`
 }
 
 func (*Command_Lease) isCommand_Op() {}
@@ -528,11 +500,7 @@ func (*Command_Report) isCommand_Op() {}
 
 func (*Command_Told) isCommand_Op() {}
 
-func (*Command_Uploaded) isCommand_Op() {}
-
-func (*Command_Attribute) isCommand_Op() {}
-
-func (*Command_Finish) isCommand_Op() {}
+func (*Command_UploadClaim) isCommand_Op() {}
 
 // A Segment names what a broadcast puts at one position.
 type Segment struct {
@@ -544,7 +512,7 @@ type Segment struct {
 	DurationMs    uint32 `protobuf:"varint,4,opt,name=duration_ms,json=durationMs" json:"duration_ms,omitempty"`
 	Discontinuity bool   `protobuf:"varint,5,opt,name=discontinuity" json:"discontinuity,omitempty"`
 	// The file that it is a part of, if any.
-	Upload        *Upload `protobuf:"bytes,6,opt,name=upload" json:"upload,omitempty"`
+	Part          *UploadPart `protobuf:"bytes,6,opt,name=part" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -614,9 +582,9 @@ func (x *Segment) GetDiscontinuity() bool {
 	return false
 }
 
-func (x *Segment) GetUpload() *Upload {
+func (x *Segment) GetPart() *UploadPart {
 	if x != nil {
-		return x.Upload
+		return x.Part
 	}
 	return nil
 }
@@ -735,8 +703,6 @@ type Decide struct {
 	Checked bool `protobuf:"varint,6,opt,name=checked" json:"checked,omitempty"`
 	// Referees made every output.
 	Refereed bool `protobuf:"varint,7,opt,name=refereed" json:"refereed,omitempty"`
-	// How many uploads before the segment's own have a part of it.
-	EarlierUploads uint32 `protobuf:"varint,8,opt,name=earlier_uploads,json=earlierUploads" json:"earlier_uploads,omitempty"`
 	// The reading of the gateway's clock after which the listing must be reviewed again, or 0.
 	Expires int64 `protobuf:"zigzag64,9,opt,name=expires" json:"expires,omitempty"`
 	// The leader's word that it had expired when the batch was made.
@@ -824,13 +790,6 @@ func (x *Decide) GetRefereed() bool {
 	return false
 }
 
-func (x *Decide) GetEarlierUploads() uint32 {
-	if x != nil {
-		return x.EarlierUploads
-	}
-	return 0
-}
-
 func (x *Decide) GetExpires() int64 {
 	if x != nil {
 		return x.Expires
@@ -892,11 +851,10 @@ func (x *Note) GetSegment() *Segment {
 
 // Dispute says that an output of the position has failed a check at this gateway.
 type Dispute struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Segment        *Segment               `protobuf:"bytes,1,opt,name=segment" json:"segment,omitempty"`
-	EarlierUploads uint32                 `protobuf:"varint,2,opt,name=earlier_uploads,json=earlierUploads" json:"earlier_uploads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Segment       *Segment               `protobuf:"bytes,1,opt,name=segment" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dispute) Reset() {
@@ -934,13 +892,6 @@ func (x *Dispute) GetSegment() *Segment {
 		return x.Segment
 	}
 	return nil
-}
-
-func (x *Dispute) GetEarlierUploads() uint32 {
-	if x != nil {
-		return x.EarlierUploads
-	}
-	return 0
 }
 
 // Abort says that a leased segment broke off for good. It becomes a gap.
@@ -1001,8 +952,8 @@ type Start struct {
 	// The lowest number that the broadcast may have.
 	LeastNumber uint64  `protobuf:"varint,5,opt,name=least_number,json=leastNumber" json:"least_number,omitempty"`
 	Sender      *Sender `protobuf:"bytes,6,opt,name=sender" json:"sender,omitempty"`
-	// The upload that it begins with, if any.
-	File          *File `protobuf:"bytes,7,opt,name=file" json:"file,omitempty"`
+	// If an upload begins it, the epoch of the uploads' owner.
+	UploadEpoch   uint64 `protobuf:"varint,7,opt,name=upload_epoch,json=uploadEpoch" json:"upload_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1079,11 +1030,11 @@ func (x *Start) GetSender() *Sender {
 	return nil
 }
 
-func (x *Start) GetFile() *File {
+func (x *Start) GetUploadEpoch() uint64 {
 	if x != nil {
-		return x.File
+		return x.UploadEpoch
 	}
-	return nil
+	return 0
 }
 
 // A Sender is a playlist.Sender.
@@ -1643,324 +1594,26 @@ func (x *Told) GetTimes() uint32 {
 	return 0
 }
 
-// Uploaded says that a broadcast has cut all of an upload, into so many segments.
-type Uploaded struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Broadcast     uint64                 `protobuf:"varint,1,opt,name=broadcast" json:"broadcast,omitempty"`
-	Upload        *Upload                `protobuf:"bytes,2,opt,name=upload" json:"upload,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash" json:"hash,omitempty"`
-	Segments      uint32                 `protobuf:"varint,4,opt,name=segments" json:"segments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Uploaded) Reset() {
-	*x = Uploaded{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Uploaded) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Uploaded) ProtoMessage() {}
-
-func (x *Uploaded) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Uploaded.ProtoReflect.Descriptor instead.
-func (*Uploaded) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Uploaded) GetBroadcast() uint64 {
-	if x != nil {
-		return x.Broadcast
-	}
-	return 0
-}
-
-func (x *Uploaded) GetUpload() *Upload {
-	if x != nil {
-		return x.Upload
-	}
-	return nil
-}
-
-func (x *Uploaded) GetHash() uint64 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
-func (x *Uploaded) GetSegments() uint32 {
-	if x != nil {
-		return x.Segments
-	}
-	return 0
-}
-
-// Attribute asks whose an upload is, which came at the command's moment, and what became of it if it is a retry.
-type Attribute struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	File  *File                  `protobuf:"bytes,1,opt,name=file" json:"file,omitempty"`
-	// It asks about a closing playlist, whose last file has that number and name.
-	Closing       bool `protobuf:"varint,2,opt,name=closing" json:"closing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Attribute) Reset() {
-	*x = Attribute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Attribute) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Attribute) ProtoMessage() {}
-
-func (x *Attribute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Attribute.ProtoReflect.Descriptor instead.
-func (*Attribute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *Attribute) GetFile() *File {
-	if x != nil {
-		return x.File
-	}
-	return nil
-}
-
-func (x *Attribute) GetClosing() bool {
-	if x != nil {
-		return x.Closing
-	}
-	return false
-}
-
-// Finish is End for an uploader that has no broadcast at this gateway.
-type Finish struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the uploader did not name it.
-	Last          *Upload `protobuf:"bytes,1,opt,name=last" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Finish) Reset() {
-	*x = Finish{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Finish) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Finish) ProtoMessage() {}
-
-func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Finish.ProtoReflect.Descriptor instead.
-func (*Finish) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *Finish) GetLast() *Upload {
-	if x != nil {
-		return x.Last
-	}
-	return nil
-}
-
-// A File is a playlist.File.
-type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Upload        *Upload                `protobuf:"bytes,1,opt,name=upload" json:"upload,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash" json:"hash,omitempty"`
-	Key           uint32                 `protobuf:"fixed32,3,opt,name=key" json:"key,omitempty"`
-	Name          uint32                 `protobuf:"fixed32,4,opt,name=name" json:"name,omitempty"`
-	Shape         uint32                 `protobuf:"fixed32,5,opt,name=shape" json:"shape,omitempty"`
-	Host          uint32                 `protobuf:"fixed32,6,opt,name=host" json:"host,omitempty"`
-	First         uint32                 `protobuf:"fixed32,7,opt,name=first" json:"first,omitempty"`
-	Last          uint32                 `protobuf:"fixed32,8,opt,name=last" json:"last,omitempty"`
-	StepMs        uint32                 `protobuf:"varint,9,opt,name=step_ms,json=stepMs" json:"step_ms,omitempty"`
-	Counters      uint32                 `protobuf:"varint,10,opt,name=counters" json:"counters,omitempty"`
-	NextCounters  uint32                 `protobuf:"varint,11,opt,name=next_counters,json=nextCounters" json:"next_counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *File) Reset() {
-	*x = File{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *File) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*File) ProtoMessage() {}
-
-func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use File.ProtoReflect.Descriptor instead.
-func (*File) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *File) GetUpload() *Upload {
-	if x != nil {
-		return x.Upload
-	}
-	return nil
-}
-
-func (x *File) GetHash() uint64 {
-	if x != nil {
-		return x.Hash
-	}
-	return 0
-}
-
-func (x *File) GetKey() uint32 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *File) GetName() uint32 {
-	if x != nil {
-		return x.Name
-	}
-	return 0
-}
-
-func (x *File) GetShape() uint32 {
-	if x != nil {
-		return x.Shape
-	}
-	return 0
-}
-
-func (x *File) GetHost() uint32 {
-	if x != nil {
-		return x.Host
-	}
-	return 0
-}
-
-func (x *File) GetFirst() uint32 {
-	if x != nil {
-		return x.First
-	}
-	return 0
-}
-
-func (x *File) GetLast() uint32 {
-	if x != nil {
-		return x.Last
-	}
-	return 0
-}
-
-func (x *File) GetStepMs() uint32 {
-	if x != nil {
-		return x.StepMs
-	}
-	return 0
-}
-
-func (x *File) GetCounters() uint32 {
-	if x != nil {
-		return x.Counters
-	}
-	return 0
-}
-
-func (x *File) GetNextCounters() uint32 {
-	if x != nil {
-		return x.NextCounters
-	}
-	return 0
-}
-
 // A Result is the part of a playlist.Result that goes to the gateway.
 type Result struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Refusal         uint32                 `protobuf:"varint,1,opt,name=refusal" json:"refusal,omitempty"`
-	Entry           *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
-	Reopened        bool                   `protobuf:"varint,3,opt,name=reopened" json:"reopened,omitempty"`
-	DueInMs         uint64                 `protobuf:"varint,4,opt,name=due_in_ms,json=dueInMs" json:"due_in_ms,omitempty"`
-	Broadcast       uint64                 `protobuf:"varint,5,opt,name=broadcast" json:"broadcast,omitempty"`
-	Next            uint64                 `protobuf:"varint,6,opt,name=next" json:"next,omitempty"`
-	Notices         []*Notice              `protobuf:"bytes,7,rep,name=notices" json:"notices,omitempty"`
-	Dropped         uint64                 `protobuf:"varint,8,opt,name=dropped" json:"dropped,omitempty"`
-	Refused         bool                   `protobuf:"varint,9,opt,name=refused" json:"refused,omitempty"`
-	Listed          bool                   `protobuf:"varint,10,opt,name=listed" json:"listed,omitempty"`
-	ListedPartly    bool                   `protobuf:"varint,11,opt,name=listed_partly,json=listedPartly" json:"listed_partly,omitempty"`
-	NewestBroadcast uint64                 `protobuf:"varint,12,opt,name=newest_broadcast,json=newestBroadcast" json:"newest_broadcast,omitempty"`
-	Ended           bool                   `protobuf:"varint,13,opt,name=ended" json:"ended,omitempty"`
-	Joins           bool                   `protobuf:"varint,14,opt,name=joins" json:"joins,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       uint32                 `protobuf:"varint,1,opt,name=refusal" json:"refusal,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
+	Reopened      bool                   `protobuf:"varint,3,opt,name=reopened" json:"reopened,omitempty"`
+	DueInMs       uint64                 `protobuf:"varint,4,opt,name=due_in_ms,json=dueInMs" json:"due_in_ms,omitempty"`
+	Broadcast     uint64                 `protobuf:"varint,5,opt,name=broadcast" json:"broadcast,omitempty"`
+	Next          uint64                 `protobuf:"varint,6,opt,name=next" json:"next,omitempty"`
+	Notices       []*Notice              `protobuf:"bytes,7,rep,name=notices" json:"notices,omitempty"`
+	Dropped       uint64                 `protobuf:"varint,8,opt,name=dropped" json:"dropped,omitempty"`
+	Refused       bool                   `protobuf:"varint,9,opt,name=refused" json:"refused,omitempty"`
+	Uploads       *Uploads               `protobuf:"bytes,10,opt,name=uploads" json:"uploads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +1625,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +1638,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2051,39 +1704,11 @@ func (x *Result) GetRefused() bool {
 	return false
 }
 
-func (x *Result) GetListed() bool {
+func (x *Result) GetUploads() *Uploads {
 	if x != nil {
-		return x.Listed
+		return x.Uploads
 	}
-	return false
-}
-
-func (x *Result) GetListedPartly() bool {
-	if x != nil {
-		return x.ListedPartly
-	}
-	return false
-}
-
-func (x *Result) GetNewestBroadcast() uint64 {
-	if x != nil {
-		return x.NewestBroadcast
-	}
-	return 0
-}
-
-func (x *Result) GetEnded() bool {
-	if x != nil {
-		return x.Ended
-	}
-	return false
-}
-
-func (x *Result) GetJoins() bool {
-	if x != nil {
-		return x.Joins
-	}
-	return false
+	return nil
 }
 
 type Collect_Answer struct {
@@ -2097,7 +1722,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +1734,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +1775,7 @@ var File_tombola_playlist_v1_command_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\"tombola/playlist/v1/playlist.proto\"\x8a\x02\n" +
+	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\x8a\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
@@ -2159,7 +1784,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\x86\t\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\x99\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2182,10 +1807,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\acollect\x18\x16 \x01(\v2\x1c.tombola.playlist.v1.CollectH\x00R\acollect\x12;\n" +
 	"\bannounce\x18\x17 \x01(\v2\x1d.tombola.playlist.v1.AnnounceH\x00R\bannounce\x125\n" +
 	"\x06report\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.ReportH\x00R\x06report\x12/\n" +
-	"\x04told\x18\x19 \x01(\v2\x19.tombola.playlist.v1.ToldH\x00R\x04told\x12;\n" +
-	"\buploaded\x18\x1a \x01(\v2\x1d.tombola.playlist.v1.UploadedH\x00R\buploaded\x12>\n" +
-	"\tattribute\x18\x1b \x01(\v2\x1e.tombola.playlist.v1.AttributeH\x00R\tattribute\x125\n" +
-	"\x06finish\x18\x1c \x01(\v2\x1b.tombola.playlist.v1.FinishH\x00R\x06finishB\x04\n" +
+	"\x04told\x18\x19 \x01(\v2\x19.tombola.playlist.v1.ToldH\x00R\x04told\x12E\n" +
+	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaimB\x04\n" +
 	"\x02op\"\xd7\x01\n" +
 	"\aSegment\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
@@ -2194,12 +1817,12 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\vduration_ms\x18\x04 \x01(\rR\n" +
 	"durationMs\x12$\n" +
 	"\rdiscontinuity\x18\x05 \x01(\bR\rdiscontinuity\x123\n" +
-	"\x06upload\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.UploadR\x06upload\"?\n" +
+	"\x04part\x18\x06 \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\x04part\"?\n" +
 	"\x05Lease\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xc7\x02\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x9e\x02\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -2207,26 +1830,24 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05until\x18\x04 \x01(\x04R\x05until\x12\x14\n" +
 	"\x05price\x18\x05 \x01(\x04R\x05price\x12\x18\n" +
 	"\achecked\x18\x06 \x01(\bR\achecked\x12\x1a\n" +
-	"\brefereed\x18\a \x01(\bR\brefereed\x12'\n" +
-	"\x0fearlier_uploads\x18\b \x01(\rR\x0eearlierUploads\x12\x18\n" +
+	"\brefereed\x18\a \x01(\bR\brefereed\x12\x18\n" +
 	"\aexpires\x18\t \x01(\x12R\aexpires\x12\x14\n" +
 	"\x05stale\x18\n" +
 	" \x01(\bR\x05stale\">\n" +
 	"\x04Note\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"j\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12'\n" +
-	"\x0fearlier_uploads\x18\x02 \x01(\rR\x0eearlierUploads\"?\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"?\n" +
 	"\x05Abort\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"\x8d\x02\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"\x81\x02\n" +
 	"\x05Start\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x121\n" +
 	"\x06ladder\x18\x02 \x03(\v2\x19.tombola.playlist.v1.RungR\x06ladder\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x06R\asession\x12\x1a\n" +
 	"\bannounce\x18\x04 \x01(\rR\bannounce\x12!\n" +
 	"\fleast_number\x18\x05 \x01(\x04R\vleastNumber\x123\n" +
-	"\x06sender\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SenderR\x06sender\x12-\n" +
-	"\x04file\x18\a \x01(\v2\x19.tombola.playlist.v1.FileR\x04file\"\x7f\n" +
+	"\x06sender\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SenderR\x06sender\x12!\n" +
+	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"\x7f\n" +
 	"\x06Sender\x12\x1b\n" +
 	"\tunread_ms\x18\x01 \x01(\rR\bunreadMs\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x16\n" +
@@ -2264,30 +1885,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04Told\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\x8d\x01\n" +
-	"\bUploaded\x12\x1c\n" +
-	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x123\n" +
-	"\x06upload\x18\x02 \x01(\v2\x1b.tombola.playlist.v1.UploadR\x06upload\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x1a\n" +
-	"\bsegments\x18\x04 \x01(\rR\bsegments\"T\n" +
-	"\tAttribute\x12-\n" +
-	"\x04file\x18\x01 \x01(\v2\x19.tombola.playlist.v1.FileR\x04file\x12\x18\n" +
-	"\aclosing\x18\x02 \x01(\bR\aclosing\"9\n" +
-	"\x06Finish\x12/\n" +
-	"\x04last\x18\x01 \x01(\v2\x1b.tombola.playlist.v1.UploadR\x04last\"\xa3\x02\n" +
-	"\x04File\x123\n" +
-	"\x06upload\x18\x01 \x01(\v2\x1b.tombola.playlist.v1.UploadR\x06upload\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\aR\x03key\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\aR\x04name\x12\x14\n" +
-	"\x05shape\x18\x05 \x01(\aR\x05shape\x12\x12\n" +
-	"\x04host\x18\x06 \x01(\aR\x04host\x12\x14\n" +
-	"\x05first\x18\a \x01(\aR\x05first\x12\x12\n" +
-	"\x04last\x18\b \x01(\aR\x04last\x12\x17\n" +
-	"\astep_ms\x18\t \x01(\rR\x06stepMs\x12\x1a\n" +
-	"\bcounters\x18\n" +
-	" \x01(\rR\bcounters\x12#\n" +
-	"\rnext_counters\x18\v \x01(\rR\fnextCounters\"\xbd\x03\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\xe1\x02\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -2297,13 +1895,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x06 \x01(\x04R\x04next\x125\n" +
 	"\anotices\x18\a \x03(\v2\x1b.tombola.playlist.v1.NoticeR\anotices\x12\x18\n" +
 	"\adropped\x18\b \x01(\x04R\adropped\x12\x18\n" +
-	"\arefused\x18\t \x01(\bR\arefused\x12\x16\n" +
-	"\x06listed\x18\n" +
-	" \x01(\bR\x06listed\x12#\n" +
-	"\rlisted_partly\x18\v \x01(\bR\flistedPartly\x12)\n" +
-	"\x10newest_broadcast\x18\f \x01(\x04R\x0fnewestBroadcast\x12\x14\n" +
-	"\x05ended\x18\r \x01(\bR\x05ended\x12\x14\n" +
-	"\x05joins\x18\x0e \x01(\bR\x05joinsBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\arefused\x18\t \x01(\bR\arefused\x126\n" +
+	"\auploads\x18\n" +
+	" \x01(\v2\x1c.tombola.playlist.v1.UploadsR\auploadsBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_command_proto_rawDescOnce sync.Once
@@ -2317,7 +1911,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
@@ -2339,21 +1933,19 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Announce)(nil),       // 17: tombola.playlist.v1.Announce
 	(*Report)(nil),         // 18: tombola.playlist.v1.Report
 	(*Told)(nil),           // 19: tombola.playlist.v1.Told
-	(*Uploaded)(nil),       // 20: tombola.playlist.v1.Uploaded
-	(*Attribute)(nil),      // 21: tombola.playlist.v1.Attribute
-	(*Finish)(nil),         // 22: tombola.playlist.v1.Finish
-	(*File)(nil),           // 23: tombola.playlist.v1.File
-	(*Result)(nil),         // 24: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 25: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 26: tombola.playlist.v1.Reading
-	(*Upload)(nil),         // 27: tombola.playlist.v1.Upload
-	(*Listing)(nil),        // 28: tombola.playlist.v1.Listing
-	(*Rung)(nil),           // 29: tombola.playlist.v1.Rung
-	(*Entry)(nil),          // 30: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 31: tombola.playlist.v1.Notice
+	(*Result)(nil),         // 20: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 21: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 22: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 23: tombola.playlist.v1.UploadClaim
+	(*UploadPart)(nil),     // 24: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 25: tombola.playlist.v1.Listing
+	(*Rung)(nil),           // 26: tombola.playlist.v1.Rung
+	(*Entry)(nil),          // 27: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 28: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 29: tombola.playlist.v1.Uploads
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	26, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	22, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	3,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	4,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
@@ -2371,32 +1963,26 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	17, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
 	18, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
 	19, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	20, // 18: tombola.playlist.v1.Command.uploaded:type_name -> tombola.playlist.v1.Uploaded
-	21, // 19: tombola.playlist.v1.Command.attribute:type_name -> tombola.playlist.v1.Attribute
-	22, // 20: tombola.playlist.v1.Command.finish:type_name -> tombola.playlist.v1.Finish
-	27, // 21: tombola.playlist.v1.Segment.upload:type_name -> tombola.playlist.v1.Upload
-	2,  // 22: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 23: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 24: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	28, // 25: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	2,  // 26: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 27: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 28: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	29, // 29: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	10, // 30: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	23, // 31: tombola.playlist.v1.Start.file:type_name -> tombola.playlist.v1.File
-	25, // 32: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	27, // 33: tombola.playlist.v1.Uploaded.upload:type_name -> tombola.playlist.v1.Upload
-	23, // 34: tombola.playlist.v1.Attribute.file:type_name -> tombola.playlist.v1.File
-	27, // 35: tombola.playlist.v1.Finish.last:type_name -> tombola.playlist.v1.Upload
-	27, // 36: tombola.playlist.v1.File.upload:type_name -> tombola.playlist.v1.Upload
-	30, // 37: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	31, // 38: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	24, // 19: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	2,  // 20: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 21: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 22: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	25, // 23: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	2,  // 24: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 25: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 26: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	26, // 27: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	10, // 28: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	21, // 29: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	27, // 30: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	28, // 31: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	29, // 32: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2405,6 +1991,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		return
 	}
 	file_tombola_playlist_v1_playlist_proto_init()
+	file_tombola_playlist_v1_uploads_proto_init()
 	file_tombola_playlist_v1_command_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Lease)(nil),
 		(*Command_Open)(nil),
@@ -2422,9 +2009,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Announce)(nil),
 		(*Command_Report)(nil),
 		(*Command_Told)(nil),
-		(*Command_Uploaded)(nil),
-		(*Command_Attribute)(nil),
-		(*Command_Finish)(nil),
+		(*Command_UploadClaim)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2432,7 +2017,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -637,59 +637,6 @@ func (x *Reading) GetMs() int64 {
 	return 0
 }
 
-// An Upload names one file of an HTTP broadcast, by its number and a checksum of its first frames. The sum is never 0.
-type Upload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
-	Sum           uint32                 `protobuf:"fixed32,2,opt,name=sum" json:"sum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Upload) Reset() {
-	*x = Upload{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Upload) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Upload) ProtoMessage() {}
-
-func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
-func (*Upload) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Upload) GetNumber() uint64 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *Upload) GetSum() uint32 {
-	if x != nil {
-		return x.Sum
-	}
-	return 0
-}
-
 var File_tombola_playlist_v1_playlist_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
@@ -750,10 +697,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	" \x01(\rR\brefusals\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
-	"\x02ms\x18\x02 \x01(\x12R\x02ms\"2\n" +
-	"\x06Upload\x12\x16\n" +
-	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03sum\x18\x02 \x01(\aR\x03sumBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x02ms\x18\x02 \x01(\x12R\x02msBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_playlist_proto_rawDescOnce sync.Once
@@ -767,7 +711,7 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),      // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil), // 1: tombola.playlist.v1.Rendition
@@ -776,7 +720,6 @@ var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Change)(nil),    // 4: tombola.playlist.v1.Change
 	(*Notice)(nil),    // 5: tombola.playlist.v1.Notice
 	(*Reading)(nil),   // 6: tombola.playlist.v1.Reading
-	(*Upload)(nil),    // 7: tombola.playlist.v1.Upload
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1, // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
@@ -801,7 +744,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -204,16 +204,15 @@ type Channel struct {
 	Bar           *Bar                   `protobuf:"bytes,15,opt,name=bar" json:"bar,omitempty"`
 	BeganUnderBar bool                   `protobuf:"varint,16,opt,name=began_under_bar,json=beganUnderBar" json:"began_under_bar,omitempty"`
 	// An encoded Change with every entry, and the 32 bytes of each listed entry's source.
-	Shown           []byte   `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
-	Sources         []byte   `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
-	Pending         []*Slot  `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
-	SenderConnected *Reading `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
-	SenderSince     uint64   `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
-	SenderEnds      uint64   `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
-	// The fates, uploaders and doubts, encoded as in snapshot 4.
-	Uploads       []byte `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shown           []byte     `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
+	Sources         []byte     `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
+	Pending         []*Slot    `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
+	SenderConnected *Reading   `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
+	SenderSince     uint64     `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
+	SenderEnds      uint64     `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
+	Uploads         *UploadLog `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -400,7 +399,7 @@ func (x *Channel) GetSenderEnds() uint64 {
 	return 0
 }
 
-func (x *Channel) GetUploads() []byte {
+func (x *Channel) GetUploads() *UploadLog {
 	if x != nil {
 		return x.Uploads
 	}
@@ -422,9 +421,10 @@ type Slot struct {
 	Contested      bool                   `protobuf:"varint,11,opt,name=contested" json:"contested,omitempty"`
 	Exposed        bool                   `protobuf:"varint,12,opt,name=exposed" json:"exposed,omitempty"`
 	Disputer       uint64                 `protobuf:"fixed64,13,opt,name=disputer" json:"disputer,omitempty"`
-	File           *Upload                `protobuf:"bytes,14,opt,name=file" json:"file,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// It has no file.
+	Binding       *UploadPart `protobuf:"bytes,14,opt,name=binding" json:"binding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Slot) Reset() {
@@ -548,9 +548,9 @@ func (x *Slot) GetDisputer() uint64 {
 	return 0
 }
 
-func (x *Slot) GetFile() *Upload {
+func (x *Slot) GetBinding() *UploadPart {
 	if x != nil {
-		return x.File
+		return x.Binding
 	}
 	return nil
 }
@@ -824,7 +824,7 @@ var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\"tombola/playlist/v1/playlist.proto\"\xf5\x01\n" +
+	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xf5\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x14\n" +
@@ -848,7 +848,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xb8\x06\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xd8\x06\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -873,8 +873,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x10sender_connected\x18\x14 \x01(\v2\x1c.tombola.playlist.v1.ReadingR\x0fsenderConnected\x12!\n" +
 	"\fsender_since\x18\x15 \x01(\x04R\vsenderSince\x12\x1f\n" +
 	"\vsender_ends\x18\x16 \x01(\x04R\n" +
-	"senderEnds\x12\x18\n" +
-	"\auploads\x18\x17 \x01(\fR\auploads\"\xef\x03\n" +
+	"senderEnds\x128\n" +
+	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\"\xf9\x03\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -890,8 +890,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	" \x01(\x06R\x06holder\x12\x1c\n" +
 	"\tcontested\x18\v \x01(\bR\tcontested\x12\x18\n" +
 	"\aexposed\x18\f \x01(\bR\aexposed\x12\x1a\n" +
-	"\bdisputer\x18\r \x01(\x06R\bdisputer\x12/\n" +
-	"\x04file\x18\x0e \x01(\v2\x1b.tombola.playlist.v1.UploadR\x04file\"[\n" +
+	"\bdisputer\x18\r \x01(\x06R\bdisputer\x129\n" +
+	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\"[\n" +
 	"\x05Debut\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -927,9 +927,10 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Rung)(nil),           // 8: tombola.playlist.v1.Rung
 	(*Bar)(nil),            // 9: tombola.playlist.v1.Bar
 	(*Reading)(nil),        // 10: tombola.playlist.v1.Reading
-	(*Entry)(nil),          // 11: tombola.playlist.v1.Entry
-	(*Upload)(nil),         // 12: tombola.playlist.v1.Upload
-	(*Notice)(nil),         // 13: tombola.playlist.v1.Notice
+	(*UploadLog)(nil),      // 11: tombola.playlist.v1.UploadLog
+	(*Entry)(nil),          // 12: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 13: tombola.playlist.v1.UploadPart
+	(*Notice)(nil),         // 14: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
@@ -942,15 +943,16 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	9,  // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
 	3,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
 	10, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	11, // 10: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	10, // 11: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	12, // 12: tombola.playlist.v1.Slot.file:type_name -> tombola.playlist.v1.Upload
-	13, // 13: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	12, // 11: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	10, // 12: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	13, // 13: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	14, // 14: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -960,6 +962,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 	}
 	file_tombola_playlist_v1_command_proto_init()
 	file_tombola_playlist_v1_playlist_proto_init()
+	file_tombola_playlist_v1_uploads_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

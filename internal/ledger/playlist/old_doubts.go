@@ -7,8 +7,16 @@ import (
 )
 
 // An upload that is retried at another gateway begins a new broadcast, so what is known of its checks must follow the upload.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 const maxDoubts = 16
+
+// An oldSegment is the part of a segment that only those logs have.
+type oldSegment struct {
+	Upload Upload
+	// EarlierUploads is how many before that one have a part of it.
+	EarlierUploads uint8
+}
 
 // A doubt covers uploads whose outputs may have failed a check in one broadcast. In any other they must be checked.
 type doubt struct {
@@ -25,20 +33,20 @@ func (d *doubt) Fields(c *canon.Codec) {
 	c.Bool(&d.failed)
 }
 
-func (seg *segment) firstUpload(earlier uint8) uint64 {
-	return seg.Upload.Number - min(uint64(earlier), seg.Upload.Number)
+func (seg *segment) firstUpload() uint64 {
+	return seg.Upload.Number - min(uint64(seg.EarlierUploads), seg.Upload.Number)
 }
 
 func (ch *channel) addDoubt(d doubt) {
-	if !slices.Contains(ch.doubts, d) {
-		ch.doubts = append(slices.Delete(ch.doubts, 0, max(0, len(ch.doubts)+1-maxDoubts)), d)
+	if !slices.Contains(ch.old.doubts, d) {
+		ch.old.doubts = append(slices.Delete(ch.old.doubts, 0, max(0, len(ch.old.doubts)+1-maxDoubts)), d)
 	}
 }
 
 // doubted reports whether a listing has a part of an upload that failed a check in another broadcast, or else that may have.
-func (ch *channel) doubted(cmd *segment, earlier uint8, failed bool) bool {
-	return cmd.Upload.Sum != 0 && slices.ContainsFunc(ch.doubts, func(d doubt) bool {
-		return d.failed == failed && d.broadcast != cmd.Broadcast && d.first <= cmd.Upload.Number && cmd.firstUpload(earlier) <= d.last
+func (ch *channel) doubted(cmd *segment, failed bool) bool {
+	return cmd.Upload.Sum != 0 && slices.ContainsFunc(ch.old.doubts, func(d doubt) bool {
+		return d.failed == failed && d.broadcast != cmd.Broadcast && d.first <= cmd.Upload.Number && cmd.firstUpload() <= d.last
 	})
 }
 
@@ -46,7 +54,7 @@ func (ch *channel) doubted(cmd *segment, earlier uint8, failed bool) bool {
 // could tell of a failed check. So there is a doubt for each position that it took and did not list.
 func (ch *channel) doubtRetries(u Upload) {
 	// After an end the next encoder numbers afresh. The last failed checks still count, in case it sends the same files.
-	ch.doubts = slices.DeleteFunc(ch.doubts, func(d doubt) bool {
+	ch.old.doubts = slices.DeleteFunc(ch.old.doubts, func(d doubt) bool {
 		return !d.failed && (ch.phase == ended || u.Number < d.first || u.Number > d.last) || ch.phase == ended && d.broadcast != ch.broadcast.Number
 	})
 	if ch.phase == ended {
@@ -62,6 +70,6 @@ func (ch *channel) doubtRetries(u Upload) {
 		unlisted++
 	}
 	if u.Sum != 0 && unlisted > 0 {
-		ch.addDoubt(doubt{u.Number, u.Number + min(unlisted, ReplayUploads) - 1, ch.broadcast.Number, false})
+		ch.addDoubt(doubt{u.Number, u.Number + min(unlisted, replayUploads) - 1, ch.broadcast.Number, false})
 	}
 }

@@ -4,6 +4,7 @@ import "slices"
 
 // This file is for an encoder whose numbers wrap. Files are ordered by number, so each round of numbers is a new uploader with a
 // broadcast of its own. That begins as soon as the last round has been shown, and no sooner.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 // catchingUp is how long a gateway that has woken may take to read what came before a new round.
 const catchingUp = 2 * dueSlack
@@ -47,7 +48,7 @@ func (ch *channel) runWaits() bool {
 // detainRound is detain for a new round. What the last one sends meanwhile was made earlier, and does not show a second sender.
 func (ch *channel) detainRound(now Time, on *uploader, w wrap) Refusal {
 	if w != wrapReady && (now < on.due() || ch.runWaits()) {
-		return ErrUnsure
+		return errOldUnsure
 	}
 	return 0
 }

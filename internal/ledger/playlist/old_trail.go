@@ -7,6 +7,7 @@ import (
 )
 
 // This file says in which ways one uploaded file follows on from another.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 const (
 	// near is how far one file's timestamps may be from adjoining the last one's, beside the time between two frames.
@@ -14,14 +15,6 @@ const (
 	// Files that are missing between two may have been this many times longer or shorter, or as long as keyframes may be apart.
 	unevenness, longestGOP = 3, 10 * time.Second
 )
-
-// A Stamp is a timestamp of MPEG-TS without its lowest bit, so that it wraps when that does.
-type Stamp uint32
-
-// Sub returns how much later s is.
-func (s Stamp) Sub(other Stamp) time.Duration {
-	return time.Duration(int32(s-other)) * time.Second / 45_000
-}
 
 // Marks are what an upload shows of its sender.
 type Marks struct {
@@ -85,8 +78,8 @@ type Trail struct {
 	loose ties
 }
 
-// NewTrail begins one.
-func NewTrail(f *File) Trail { return Trail{last: *f} }
+// newTrail begins one.
+func newTrail(f *File) Trail { return Trail{last: *f} }
 
 // Fields implements canon.Value.
 func (t *Trail) Fields(c *canon.Codec) {
@@ -125,14 +118,6 @@ func (t *Trail) ties(f *File) (kept ties) {
 }
 
 func (t ties) has(all ties) bool { return t&all == all }
-
-// Leads reports whether a later file has the trail's address and clock, and whether it is the very next.
-// Its continuity counters matter only if it may be a rival's, since a trail's first file cannot show whether its sender keeps them.
-func (t *Trail) Leads(f *File, alone bool) (leads, next bool) {
-	kept := t.ties(f)
-	leads = f.Number > t.last.Number && (kept | t.loose).has(byAddress|byClock)
-	return leads, leads && kept&(byNextNumber|byNextFrame) != 0 && (alone || (kept | t.loose).has(byCounters))
-}
 
 // Add makes a file the newest, unless it is older than that.
 func (t *Trail) Add(f *File) {

@@ -7,34 +7,24 @@ import (
 
 // This file decides whether an upload may be listed, by its uploader's role. Gateways bring every file here, the refused ones
 // too, and judge none themselves.
-
-// An Attribution is what a gateway must know to take an upload.
-type Attribution struct {
-	// Newest is the number of the channel's newest broadcast, which may have Ended.
-	Newest uint64
-	Ended  bool
-	// Joins says that the upload is from that broadcast's sender. Any other needs a Start.
-	Joins bool
-}
+// It only replays logs of versions 4 and 5, and is frozen.
 
 // inquire runs Attribute.
-func (ch *channel) inquire(now Time, cmd origin, file *File, closing bool) (r Result) {
+func (ch *channel) inquire(now Time, cmd origin, file *File, closing bool) (r oldResult) {
 	v := &visit{file, now, cmd.Ingested.Clock}
 	if cmd.AgeMs != math.MaxUint32 {
 		v.came -= min(now, Time(cmd.AgeMs))
 	}
-	var u *uploader
 	if closing {
 		r.Refusal = ch.mayClose(now, v)
 	} else {
-		u, r = ch.attribute(now, v)
+		_, r = ch.attribute(now, v)
 	}
-	r.Attribution = Attribution{ch.broadcast.Number, ch.phase == ended, u != nil && u.role == incumbent && ch.phase != ended}
 	return r
 }
 
 // attribute records a file as its uploader's. The result is zero if it may be listed, now or after a Start.
-func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
+func (ch *channel) attribute(now Time, v *visit) (*uploader, oldResult) {
 	s := &ch.senders
 	for i := range s.uploaders {
 		u := &s.uploaders[i]
@@ -58,7 +48,7 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
 	// An earlier uploader's bytes are its retry, unless the one on air sends the same pictures.
 	borrowed := again != nil && !replay && !slices.Contains(s.run(), *again)
 	retry := again != nil && !replay && !borrowed
-	if r := ch.recall(v.File); r.Refusal != 0 || r.Listed != nil {
+	if r := ch.recall(v.File); r.Refusal != 0 || r.Listed {
 		if retry && on != nil && v.Number > on.last.Number {
 			on.hear(v) // Its gateway took it in an outage.
 		}
@@ -67,7 +57,7 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
 		}
 	}
 	if on != nil && s.tie.alike && v.Number == s.tie.number && (v.Hash == s.tie.hash || v.is(&on.last)) {
-		return nil, Result{Refusal: ErrAlike}
+		return nil, oldResult{Refusal: errOldAlike}
 	}
 	if retry && len(s.uploaders) == 0 { // Its broadcast began before an upgrade.
 		on = s.meet(v)
@@ -76,9 +66,9 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
 	u, refusal := ch.whose(now, v, retry, borrowed, replay)
 	switch {
 	case refusal != 0:
-		return nil, Result{Refusal: refusal}
+		return nil, oldResult{Refusal: refusal}
 	case v.Hash == 0 && (u == nil || u != on):
-		return nil, Result{Refusal: ErrUnsure}
+		return nil, oldResult{Refusal: errOldUnsure}
 	case u == nil:
 		u, on = s.meet(v), s.incumbent()
 	case u == on && borrowed:
@@ -98,7 +88,7 @@ func (ch *channel) attribute(now Time, v *visit) (*uploader, Result) {
 	case u == on && v.Hash != 0:
 		refusal = ch.queue(now, u, v)
 	}
-	return u, Result{Refusal: refusal}
+	return u, oldResult{Refusal: refusal}
 }
 
 // queue keeps an uploader's files in order when they are at several gateways, each of which would fence the others.
@@ -126,7 +116,7 @@ func (s *senders) detain(now Time, v *visit, u, on *uploader) Refusal {
 	case beside && now < due:
 		return ErrConflict
 	case now < due, beside && now < v.came.Add(dueSlack): // Variants stall together, and then come in any order.
-		return ErrUnsure
+		return errOldUnsure
 	}
 	return 0
 }
@@ -145,7 +135,7 @@ func (ch *channel) mayClose(now Time, v *visit) Refusal {
 	case !ends(*on) && (others || on.heard > v.came):
 		return ErrFenced
 	case now < on.due():
-		return ErrUnsure
+		return errOldUnsure
 	}
 	return 0
 }

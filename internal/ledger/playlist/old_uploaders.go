@@ -10,6 +10,7 @@ import (
 
 // This file keeps a channel's uploaders and their roles. An uploader has no connection, and may read no answers, so it is
 // known only by each of its files following on from the last.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 const (
 	maxUploaders = 8
@@ -18,7 +19,7 @@ const (
 	// For uploaderIdle after a file, a number below an uploader's first is its own, overtaken. Later it is an encoder that has restarted.
 	uploaderIdle = 20 * time.Second
 	// One file overtakes fewer than so many.
-	overtakes = ReplayUploads / 2
+	overtakes = replayUploads / 2
 )
 
 // A role is how an uploader stands to the channel.
@@ -121,7 +122,7 @@ func (s *senders) incumbent() *uploader {
 
 // meet adds an uploader, in place of the one that has been silent longest if there are too many.
 func (s *senders) meet(v *visit) *uploader {
-	u := uploader{Trail: NewTrail(v.File), role: candidate, first: v.Upload, since: v.came}
+	u := uploader{Trail: newTrail(v.File), role: candidate, first: v.Upload, since: v.came}
 	switch on := s.incumbent(); {
 	case on == nil:
 	case on.gateway == v.gateway:

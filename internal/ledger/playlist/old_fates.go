@@ -11,13 +11,14 @@ import (
 )
 
 // This file records what became of each upload, so that any gateway can answer its retry. No segment has a part of two uploads.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 const (
 	rememberedUploads = 64
 	// uploadMemory is how long after a channel's last segment its uploads are known.
 	uploadMemory = 10 * time.Minute
-	// ReplayUploads is how many uploads after an encoder's first it is no longer retried. It is then the same file from its start.
-	ReplayUploads = 8
+	// replayUploads is how many uploads after an encoder's first it is no longer retried. It is then the same file from its start.
+	replayUploads = 8
 )
 
 // An Upload names one file of an HTTP broadcast, by its number and a checksum of its first frames. Sum is 0 for none.
@@ -32,14 +33,6 @@ func (u *Upload) Fields(c *canon.Codec) {
 		canon.U64(c, &u.Number)
 	}
 }
-
-// A ListedUpload says that all of an upload is in the playlist. It is the error of a Start or an Attribute that repeats it.
-type ListedUpload struct {
-	// Partial says that some of it lacks a rendition.
-	Partial bool
-}
-
-func (*ListedUpload) Error() string { return "the upload is listed already" }
 
 // A fate is what viewers have been shown of one upload.
 type fate struct {
@@ -68,7 +61,7 @@ func (f *fate) Fields(c *canon.Codec) {
 	c.Bool(&f.over)
 }
 
-func (f *fate) has(s *slot) bool { return s.file == f.Upload && s.entry.Position >= f.from }
+func (f *fate) has(s *slot) bool { return s.old.file == f.Upload && s.entry.Position >= f.from }
 
 // run returns the fates of the newest sender, by number. It is empty unless that is an uploader.
 func (s *senders) run() []fate { return s.fates[s.earlier:] }
@@ -104,20 +97,19 @@ func (ch *channel) notePosition(cmd *segment) {
 	if cmd.Upload.Sum == 0 || s == nil || s.source != cmd.Source && s.lease.header != cmd.Source {
 		return
 	}
-	s.file = cmd.Upload
+	s.old.file = cmd.Upload
 	ch.fateOf(cmd.Upload, cmd.Broadcast)
 }
 
 // noteWhole runs Uploaded.
-func (ch *channel) noteWhole(broadcast uint64, u Upload, hash uint64, segments uint32) Result {
+func (ch *channel) noteWhole(broadcast uint64, u Upload, hash uint64, segments uint32) {
 	if f := ch.fateOf(u, broadcast); f != nil {
 		f.hash, f.segments = hash, segments
 	}
-	return Result{}
 }
 
-// noteShown counts a position that viewers can now see.
-func (ch *channel) noteShown(s *slot) {
+// noteFate counts a position that viewers can now see.
+func (ch *channel) noteFate(s *slot) {
 	switch f := ch.senders.latest(func(f *fate) bool { return f.has(s) }); {
 	case f == nil:
 	case s.entry.Gap():
@@ -134,7 +126,7 @@ func (ch *channel) repeated(file *File) (f *fate, replay bool) {
 		return f, false
 	}
 	passed := ch.senders.latest(func(later *fate) bool {
-		return later.broadcast >= f.broadcast && later.Number >= f.Number+ReplayUploads
+		return later.broadcast >= f.broadcast && later.Number >= f.Number+replayUploads
 	})
 	return f, f.over || ch.phase != onAir || passed != nil
 }
@@ -144,7 +136,7 @@ func (ch *channel) repeated(file *File) (f *fate, replay bool) {
 func (ch *channel) freeable(u Upload) int {
 	from := len(ch.pending)
 	for i := from - 1; i >= 0; i-- {
-		if s := &ch.pending[i]; !s.decided && s.file.Sum != 0 && s.file.Number >= u.Number {
+		if s := &ch.pending[i]; !s.decided && s.old.file.Sum != 0 && s.old.file.Number >= u.Number {
 			from = i
 		} else if !s.idle() {
 			break
@@ -154,13 +146,13 @@ func (ch *channel) freeable(u Upload) int {
 }
 
 // awaitHolder has the Start of a retry wait, as a Lease does, for another gateway that works on the positions which it would free.
-func (ch *channel) awaitHolder(now Time, cmd *start) Result {
+func (ch *channel) awaitHolder(cmd *oldStart) oldResult {
 	freed := ch.pending[ch.freeable(cmd.File.Upload):]
 	i := slices.IndexFunc(freed, func(s slot) bool { return s.holder != 0 && s.holder != cmd.Ingested.Clock })
 	if cmd.File.Sum == 0 || i < 0 || freed[i].holder == cmd.Displaces {
-		return Result{}
+		return oldResult{}
 	}
-	return Result{Behind: freed[i].holder, At: freed[i].entry.Position, DueIn: freed[i].dueIn(now)}
+	return oldResult{Behind: freed[i].holder}
 }
 
 // placed reports whether some of an upload is shown, or has a position among these.
@@ -173,38 +165,75 @@ func (f *fate) waitsIn(pending []slot) bool {
 }
 
 // recall answers the retry of an upload. The result is zero if the upload may yet be taken: it has no place, or one that can be freed.
-func (ch *channel) recall(file *File) Result {
+func (ch *channel) recall(file *File) oldResult {
 	f, replay := ch.repeated(file)
 	switch {
 	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(file.Upload)]):
-		return Result{}
+		return oldResult{}
 	case f.gap && f == &ch.senders.fates[len(ch.senders.fates)-1]:
-		return Result{Refusal: ErrGap}
+		return oldResult{Refusal: errOldGap}
 	case !f.gap && f.waitsIn(ch.pending):
-		return Result{Refusal: ErrOnItsWay}
+		return oldResult{Refusal: ErrOnItsWay}
 	case f.gap, f.listed != f.segments:
-		return Result{Refusal: ErrTooLate}
+		return oldResult{Refusal: ErrTooLate}
 	}
-	return Result{Listed: &ListedUpload{f.partial}}
+	return oldResult{Listed: true}
 }
 
 // finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
-func (m *Machine) finish(ch *channel, last Upload) Result {
+func (m *Machine) finish(ch *channel, last Upload) oldResult {
 	run := ch.senders.run()
 	if ch.phase == ended {
-		return Result{}
+		return oldResult{}
 	} else if len(run) == 0 {
-		return Result{Refusal: ErrFenced}
+		return oldResult{Refusal: ErrFenced}
 	}
 	newest := run[len(run)-1]
 	if last.Sum == 0 {
 		last = newest.Upload
 	}
 	switch {
-	case last.Number < newest.Number, last.Number > newest.Number+ReplayUploads:
-		return Result{Refusal: ErrFenced}
+	case last.Number < newest.Number, last.Number > newest.Number+replayUploads:
+		return oldResult{Refusal: ErrFenced}
 	case ch.sending(m.now) && (last.Number > newest.Number || newest.segments == 0):
-		return Result{Refusal: ErrOnItsWay}
+		return oldResult{Refusal: ErrOnItsWay}
 	}
-	return m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Next: uint64(ch.next())})
+	m.end(ch, &pb.End{Broadcast: ch.broadcast.Number, Next: uint64(ch.next())})
+	return oldResult{}
+}
+
+func (ch *channel) fatesExpire() Time {
+	if len(ch.senders.fates) == 0 {
+		return never
+	}
+	return ch.heard.Add(uploadMemory)
+}
+
+func (ch *channel) expireFates(now Time) {
+	if ch.fatesExpire() <= now {
+		recent := slices.DeleteFunc(ch.senders.uploaders, func(u uploader) bool { return u.role == incumbent || u.heard.Add(Silence) <= now })
+		ch.senders = senders{oldSenders: oldSenders{uploaders: recent}}
+	}
+}
+
+// adoptFates gives the newest uploader's fates records, so that its retries are known after an upgrade. Their names are not known.
+func (ch *channel) adoptFates() {
+	u := &ch.uploadLog
+	for _, f := range ch.senders.run() {
+		r := UploadRecord{
+			Serial: uint64(len(u.records) + 1), Broadcast: f.broadcast, File: UploadFile{Number: f.Number, Opening: f.Sum, Hash: f.hash},
+			First: f.first, Parts: f.segments, Listed: f.listed, Gap: f.gap, Partial: f.partial,
+		}
+		index := f.listed
+		for i := range ch.pending {
+			if s := &ch.pending[i]; f.has(s) {
+				s.binding = binding{serial: r.Serial, index: index}
+				index++
+			}
+		}
+		if f.placed(ch.pending) {
+			u.records, u.heard, u.broadcast = append(u.records, storedUpload{r, ch.heard}), ch.heard, ch.broadcast.Number
+		}
+	}
+	ch.senders.oldSenders = oldSenders{}
 }

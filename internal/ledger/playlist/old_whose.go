@@ -8,6 +8,7 @@ import (
 )
 
 // This file decides which uploader has sent a file.
+// It only replays logs of versions 4 and 5, and is frozen.
 
 // A tie is the last file that two uploaders might have sent. If both then send its number they are alike: nothing shows whose a file is.
 type tie struct {
@@ -55,7 +56,7 @@ func (ch *channel) overtaken(u *uploader, v *visit) bool {
 	case v.Number < u.first.Number && (v.Number <= 1 && behind >= overtakes && u.role == incumbent || v.came >= u.heard.Add(uploaderIdle)):
 		return false
 	case u.role < incumbent:
-		return behind <= ReplayUploads && v.came < u.heard.Add(OffAir)
+		return behind <= replayUploads && v.came < u.heard.Add(OffAir)
 	case v.Number < u.first.Number && ch.phase != onAir, len(run) == rememberedUploads && v.Number < run[0].Number:
 		return false
 	}
@@ -88,7 +89,7 @@ func (ch *channel) whose(now Time, v *visit, retry, borrowed, replay bool) (*upl
 	case on == nil:
 		return other, 0
 	case borrowed && now < on.due():
-		return nil, ErrUnsure
+		return nil, errOldUnsure
 	case other == nil, borrowed:
 		return on, 0
 	}
@@ -147,17 +148,17 @@ func (ch *channel) choose(now Time, v *visit, on, other *uploader) (*uploader, R
 	case v.Number < on.last.Number:
 		return on, 0
 	case v.Hash == 0:
-		return nil, ErrUnsure
+		return nil, errOldUnsure
 	case tied && t.number == v.Number && t.hash != 0 && t.hash != v.Hash:
 		on.hear(v)
 		other.hear(v)
 		other.last.Hash, t.alike = t.hash, true
-		return nil, ErrAlike
+		return nil, errOldAlike
 	case now < until:
 		if tied {
 			*t = tie{number: v.Number, hash: v.Hash}
 		}
-		return nil, ErrUnsure
+		return nil, errOldUnsure
 	case other.role < incumbent && other.since >= on.heard:
 		return other, 0
 	}

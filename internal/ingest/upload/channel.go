@@ -1,0 +1,333 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file is the owner's part: it holds each file until its verdict can be carried out.
+//
+// A file that follows the cursor is cut at once, even while the ledger is down, because the playlist group fences it if this
+// gateway's view was stale. Every other verdict is carried out only after the group has confirmed that view.
+
+const (
+	// A channel's state outlives its broadcast by channelLife, since retries come when a broadcast has broken off.
+	channelLife = 2 * time.Minute
+	// historyBytes covers a full history.
+	historyBytes = playlist.RememberedUploads << 10
+	// An owner's name is believed for ownerKnownFor after it was last used. The group lets an idle owner go after 20 s.
+	ownerKnownFor = 15 * time.Second
+	// claimTimeout outlasts an election.
+	claimTimeout = 2500 * time.Millisecond
+	// lookEvery is how often a file that waits looks at the time.
+	lookEvery = 50 * time.Millisecond
+)
+
+var (
+	// errNotYet says that a file must wait, and errUnconfirmed that its verdict needs the playlist group's word.
+	errNotYet      = errors.New("it is not the file's turn")
+	errUnconfirmed = errors.New("the playlist group has not confirmed the verdict")
+)
+
+// A channel is what one gateway keeps of a channel's uploads. One that only forwards them keeps only the owner's name.
+type channel struct {
+	server *Server
+	name   string
+	// The server's lock guards these. holders counts requests and the broadcast, and expiry is set while there are none.
+	holders   int
+	expiry    *time.Timer
+	owner     string
+	ownerUsed time.Time
+	// forwards has the requests that are at another gateway now, and how to take each back.
+	forwards map[*request]forwarding
+	// finished is closed once the newest broadcast here has finished.
+	finished chan struct{}
+
+	queue queue
+	// program is the one that the last upload had, among several.
+	program atomic.Uint32
+
+	mu      lock
+	history history
+	held    *budget.Hold
+	// uploads is the playlist group's answer when this gateway last became the owner.
+	uploads *playlist.Uploads
+	// troubled is when the playlist group last failed to answer in time, or the channel was taken from another gateway.
+	// A file that goes missing soon after was probably lost by the network, and so is a gap.
+	troubled time.Time
+	// broadcast cuts the files. cutSerial is that of the last which it was given.
+	broadcast *ingest.Broadcast
+	cutSerial uint64
+	// head is set while the broadcast has only the start of the cursor's file.
+	head *headStart
+}
+
+func (s *Server) holdChannel(name string) *channel {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.channels[name]
+	if c == nil {
+		c = &channel{server: s, name: name, mu: make(lock, 1), held: s.Memory.Hold(name), forwards: map[*request]forwarding{}}
+		s.channels[name] = c
+	}
+	if c.holders++; c.expiry != nil {
+		c.expiry.Stop()
+		c.expiry = nil
+	}
+	return c
+}
+
+func (c *channel) release() {
+	s := c.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c.holders--; c.holders > 0 {
+		return
+	}
+	var expiry *time.Timer
+	expiry = time.AfterFunc(channelLife, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if c.expiry != expiry {
+			return
+		}
+		delete(s.channels, c.name)
+		for _, e := range c.history.entries {
+			e.dropRenditions()
+		}
+		c.held.Release()
+	})
+	c.expiry = expiry
+}
+
+// knownOwner returns "" if the playlist group must be asked.
+func (c *channel) knownOwner() string {
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	if c.owner != c.server.name && time.Since(c.ownerUsed) > ownerKnownFor {
+		c.owner = ""
+	}
+	c.ownerUsed = time.Now()
+	return c.owner
+}
+
+// claim asks the playlist group, and remembers the owner.
+func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	defer cancel()
+	uploads, err := c.server.group.ClaimUploads(ctx, c.name, claim)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
+	}
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	c.owner, c.ownerUsed = uploads.Owner, time.Now()
+	for _, f := range c.forwards {
+		if c.owner != "" && f.to != c.owner {
+			f.cancel()
+		}
+	}
+	return uploads, nil
+}
+
+// serve answers a request as the owner. Its error is errMoved if the request must be routed again.
+func (c *channel) serve(w http.ResponseWriter, r *request) error {
+	f := c.newFile(r)
+	if r.closing {
+		return c.close(f)
+	}
+	reply, err := c.take(f)
+	if err != nil {
+		return err
+	}
+	defer reply.close()
+	return c.respond(w, f, reply)
+}
+
+// take reads a file, and cuts it in its turn unless it was taken before or is refused.
+func (c *channel) take(f *file) (taken reply, err error) {
+	c.queue.join(f, c.server.Awake())
+	defer c.queue.leave(f)
+	held := c.server.Memory.Hold(c.name)
+	defer held.Release()
+	if err := f.read(held); err != nil {
+		return reply{}, err
+	}
+	c.queue.markRead(f, c.server.Awake())
+	err = c.inTurn(f, func(confirmed bool) (err error) {
+		taken, err = c.carryOut(f, confirmed)
+		return err
+	})
+	return taken, err
+}
+
+// inTurn calls try under the channel's lock, again after each errNotYet, and after asking the playlist group for each errUnconfirmed.
+func (c *channel) inTurn(f *file, try func(confirmed bool) error) error {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
+		changed := c.queue.changes()
+		switch err := c.tryOnce(f, try); {
+		case errors.Is(err, errNoGroup):
+			if err := c.server.mayWaitForGroup(f.request, f.readAt); err != nil {
+				return err
+			}
+			time.Sleep(askEvery)
+		case errors.Is(err, errNotYet):
+			select {
+			case <-changed:
+			case <-ticker.C:
+			}
+		default:
+			return err
+		}
+	}
+}
+
+func (c *channel) tryOnce(f *file, try func(confirmed bool) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.server.stopping() && !c.head.isResumedBy(f) {
+		return ingest.ErrStopping
+	}
+	if c.uploads != nil {
+		if err := try(false); !errors.Is(err, errUnconfirmed) {
+			return err
+		}
+	}
+	asked := c.server.Awake()
+	err := c.confirm()
+	if errors.Is(err, errNoGroup) || c.server.Awake().Sub(asked) > overtaking {
+		c.troubled = time.Now()
+	}
+	if err != nil {
+		return err
+	}
+	return try(true)
+}
+
+// confirm brings the history up to date with the playlist group, or fails with errMoved if another gateway is the owner now.
+func (c *channel) confirm() error {
+	if c.running() {
+		asked := c.broadcast
+		c.mu.Unlock() // The next file must not wait for a ledger that is down.
+		uploads, err := c.claim(playlist.UploadClaim{Gateway: c.server.name})
+		c.mu.Lock()
+		switch {
+		case err != nil:
+			return err
+		case c.broadcast != asked:
+			return errNotYet
+		case c.running() && uploads.Epoch == c.uploads.Epoch && uploads.Broadcast.Number == asked.Number() && !uploads.Ended:
+			c.history.update(uploads)
+			return nil
+		}
+	}
+	c.detach(playlist.ErrFenced)
+	if c.server.stopping() {
+		return ingest.ErrStopping
+	}
+	if err := c.held.Resize(historyBytes); err != nil {
+		return err
+	}
+	// In a new epoch, the group's record is all that can ever have a position.
+	uploads, err := c.claim(playlist.UploadClaim{Gateway: c.server.name, Renew: true})
+	switch {
+	case err != nil:
+		return err
+	case uploads.Owner != c.server.name:
+		c.uploads = nil
+		return errMoved
+	}
+	c.history.adopt(uploads, time.Now())
+	if uploads.HandedOver {
+		c.troubled = time.Now()
+	}
+	c.uploads, uploads.Records = uploads, nil
+	return nil
+}
+
+func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Context().Err() == nil }
+
+func (c *channel) judge(f *file) (verdict, *entry) {
+	return c.history.judge(&f.described, f.arrival.at.Add(-f.arrival.doubt), time.Now())
+}
+
+// carryOut acts on a file's verdict.
+func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
+	if c.head.isResumedBy(f) {
+		return c.finishHead(f), nil
+	}
+	v, earlier := c.judge(f)
+	if v == stranger {
+		c.history.contested = time.Now()
+	}
+	waited := c.server.Awake().Sub(f.readAt)
+	refused := v == ousted || (v == later || v == stranger) && (c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || waited > patience)
+	if waited <= patience && c.mustYield(f, v) {
+		return reply{}, errNotYet
+	}
+	if !refused && (v == later || v == stranger || v == start && f.named.Number > 0) {
+		if err := c.awaitMissing(f, v, confirmed); err != nil {
+			return reply{}, err
+		}
+	}
+	joins := v == next || v == later
+	switch {
+	case !confirmed && (refused || !joins || !c.running()):
+		return reply{}, errUnconfirmed
+	case refused:
+		o := c.history.refuse(f.described, time.Now())
+		return reply{}, refusalOf(o)
+	case v == repeat:
+		return c.repeat(f, earlier)
+	case v == skipped:
+		c.awaitPositions() // The answer is final only once the file that passed it has its own.
+		return reply{}, errTooLate(f, "did not come in its turn")
+	case joins:
+		return c.join(f)
+	}
+	return c.start(f)
+}
+
+// awaitMissing returns nil once the files that may belong before this one have had their time. That ends with a moment
+// in which the playlist group was known to answer, since until then they may be waiting at another gateway.
+func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
+	now := c.server.Awake()
+	switch {
+	case v != start && !c.history.overdue(time.Now()):
+		f.lastCall = time.Time{}
+		return errNotYet
+	case now.Sub(f.readAt) > patience/2:
+		return nil
+	case f.lastCall.IsZero() && !confirmed:
+		return errUnconfirmed
+	case f.lastCall.IsZero():
+		f.lastCall = now
+	}
+	if now.Sub(f.lastCall) < overtaking {
+		return errNotYet
+	}
+	return nil
+}
+
+func refusalOf(o *outsider) error {
+	if o.replaced || o.ordered {
+		return ingest.Reword(playlist.ErrFenced, "this sender was replaced by another, or ended by the channel's owner or the network's staff; "+
+			"to take the channel, number from 0 or send under a new id, as /live/KEY/@ID/0.ts")
+	}
+	return ingest.Reword(playlist.ErrConflict, "this sender is refused, because the channel is taking its stream from another; send one stream for each key, with no variants")
+}
+
+// errTooLate refuses an upload for good.
+func errTooLate(f *file, why string) error {
+	return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d %s, and its turn has passed; go on with the next", f.named.Number, why))
+}

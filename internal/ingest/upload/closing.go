@@ -1,0 +1,124 @@
+package upload
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file ends a broadcast for the playlist with which its encoder says that it has finished.
+
+var errNotOnAir = ingest.Reword(playlist.ErrFenced, "the playlist ends nothing, because another sender has the channel")
+
+// readPlaylist reports whether the body is a playlist that has ended, and takes the name of its last file.
+func (r *request) readPlaylist(name string) (ended bool, err error) {
+	extension := strings.ToLower(path.Ext(name))
+	if extension != ".m3u8" && extension != "" {
+		return false, errBadName(name)
+	}
+	content, err := r.body.open()
+	if err != nil {
+		return false, err
+	}
+	buffered := bufio.NewReader(content)
+	start, _ := buffered.Peek(len("\ufeff#EXT")) // An error comes again below.
+	tagged := bytes.HasPrefix(bytes.TrimPrefix(start, []byte("\ufeff")), []byte("#EXT"))
+	const syncByte = 0x47
+	if isVideo := bytes.IndexByte(start, syncByte) == 0 && bytes.IndexByte(start, 0) > 0; isVideo || extension == "" && !tagged {
+		return false, errBadName(name)
+	}
+	lines := bufio.NewScanner(buffered)
+	lines.Buffer(nil, ingest.PieceBytes)
+	for lines.Scan() {
+		if line := strings.TrimSpace(lines.Text()); line == "#EXT-X-ENDLIST" {
+			ended = true
+		} else if !strings.HasPrefix(line, "#") {
+			r.name.setFile(path.Join(path.Dir(name), line))
+		}
+	}
+	if errors.Is(lines.Err(), bufio.ErrTooLong) {
+		return false, fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, ingest.PieceBytes>>10)
+	}
+	return ended && lines.Err() == nil, lines.Err()
+}
+
+// close ends the broadcast once the playlist's last file has been taken, or is overdue.
+func (c *channel) close(f *file) error {
+	f.arrival, f.readAt = f.body.arrived(), c.server.Awake()
+	return c.inTurn(f, func(confirmed bool) error {
+		switch err := c.mayClose(f); {
+		case errors.Is(err, errNotYet):
+			return err
+		case !confirmed:
+			return errUnconfirmed
+		case err != nil:
+			return err
+		}
+		return c.end(f)
+	})
+}
+
+// mayClose returns nil if a closing playlist is from the uploader on air, or if nobody is on air.
+func (c *channel) mayClose(f *file) error {
+	h, last, now := &c.history, &f.named, c.server.Awake()
+	whole, arriving := c.queue.others(f, now)
+	awaited := slices.ContainsFunc(slices.Concat(whole, arriving), func(other *file) bool {
+		return sameSeries(&other.named, last) && other.named.Number <= last.Number
+	})
+	names := func(file *playlist.UploadFile) bool {
+		if !f.name.numbered {
+			return file.Sender == last.Sender && file.Host == last.Host
+		}
+		return signsOf(file, last).has(sameAddress) && file.Number == last.Number
+	}
+	cursor := h.cursor()
+	doubted := h.refused != nil && names(h.refused)
+	switch waited := now.Sub(f.readAt); {
+	case awaited && waited < patience:
+		return errNotYet
+	case cursor != nil && names(&cursor.File) && !doubted:
+		return nil
+	case waited < overtaking:
+		return errNotYet
+	case !h.onAir:
+		return nil
+	case cursor == nil, cursor.File.Sender != last.Sender, h.heard.Sub(f.arrival.at) > dueSlack:
+		return errNotOnAir
+	case slices.ContainsFunc(h.outsiders, func(o *outsider) bool { return names(&o.last) }):
+		return errNotOnAir
+	case !h.overdue(time.Now()):
+		return errNotYet
+	}
+	return nil
+}
+
+// end closes the newest broadcast, if it is an uploader's and still open.
+func (c *channel) end(f *file) error {
+	broadcast := c.uploads.Broadcast
+	if c.running() {
+		c.dropHead()
+		c.broadcast.AwaitDecisions()
+		broadcast = c.broadcast.Progress()
+	} else if c.uploads.Ended || !c.uploads.Uploaded {
+		return nil
+	}
+	err := ingest.Persist(f.ctx, func(ctx context.Context) error {
+		return c.server.Pipeline.End(ctx, c.name, broadcast.Number, broadcast.Next)
+	})
+	if errors.Is(err, playlist.ErrFenced) {
+		return errNotOnAir
+	} else if err == nil {
+		c.detach(ingest.ErrReleased)
+		c.history.onAir = false
+	}
+	return err
+}

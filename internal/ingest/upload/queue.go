@@ -1,0 +1,125 @@
+package upload
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// This file puts uploads in order. ffmpeg opens a connection for each and waits for no answer, so they may overtake each other.
+// Its times are on the clock of ingest.Server.Awake, so that a pause of this process is not taken for a sender's.
+
+const (
+	// overtaking is how long an upload waits, at least, for one before it that has not shown up at all.
+	overtaking = 300 * time.Millisecond
+	// One that has shown up is passed when no byte of it has come for stalledAfter.
+	stalledAfter = 1200 * time.Millisecond
+	// One that is still arriving is passed after tooSlow, if it is the only one. The upload behind it would soon be a gap.
+	tooSlow = 4500 * time.Millisecond
+)
+
+// A queue has a channel's files that are neither cut nor refused yet.
+type queue struct {
+	mu      sync.Mutex
+	files   []*file
+	changed chan struct{}
+}
+
+func (q *queue) change(do func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	do()
+	if q.changed != nil {
+		close(q.changed)
+		q.changed = nil
+	}
+}
+
+func (q *queue) join(f *file, now time.Time) {
+	q.change(func() { f.joined, q.files = now, append(q.files, f) })
+}
+
+// markRead says that all of a file has come. Others may then read its description.
+func (q *queue) markRead(f *file, now time.Time) { q.change(func() { f.readAt = now }) }
+
+func (q *queue) leave(f *file) {
+	q.change(func() { q.files = slices.DeleteFunc(q.files, func(other *file) bool { return other == f }) })
+}
+
+// changes returns a channel that is closed at the next change.
+func (q *queue) changes() <-chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.changed == nil {
+		q.changed = make(chan struct{})
+	}
+	return q.changed
+}
+
+// others returns the files beside one that is whole: those that are whole too, and those that are arriving and worth waiting for.
+func (q *queue) others(f *file, now time.Time) (whole, arriving []*file) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, other := range q.files {
+		since := other.awaitedSince.Load()
+		switch {
+		case other == f, other.closing:
+		case !other.readAt.IsZero():
+			whole = append(whole, other)
+		case since != nil && now.Sub(*since) >= stalledAfter:
+		case other.joined.Sub(f.readAt) <= overtaking: // A second sender that streams its files always has a newer one arriving.
+			arriving = append(arriving, other)
+		}
+	}
+	return whole, arriving
+}
+
+// mustYield reports whether another file in the queue goes before one with this verdict. It needs the channel's lock.
+func (c *channel) mustYield(f *file, v verdict) bool {
+	now := c.server.Awake()
+	whole, arriving := c.queue.others(f, now)
+	arriving = slices.DeleteFunc(arriving, func(other *file) bool { return !c.arrivesBefore(other, f, v) })
+	if len(arriving) > 1 || len(arriving) == 1 && now.Sub(f.readAt) < tooSlow {
+		return true
+	}
+	return v != next && slices.ContainsFunc(whole, func(other *file) bool {
+		theirs, _ := c.judge(other)
+		return goesBefore(other, theirs, f, v)
+	})
+}
+
+// arrivesBefore reports whether a file of which only the name is known may belong before one that is whole.
+func (c *channel) arrivesBefore(other, f *file, v verdict) bool {
+	named, cursor := &other.named, c.history.cursor()
+	switch {
+	case v == next:
+		return c.head != nil && c.head.file == other
+	case sameSeries(named, &f.named) && named.Number < f.named.Number:
+		return true
+	case v != later && v != stranger, cursor == nil:
+		return false
+	}
+	return c.head != nil && c.head.file == other || sameSeries(named, &cursor.File) && named.Number == cursor.File.Number+1
+}
+
+// goesBefore orders two whole files, of which the second is not next.
+func goesBefore(other *file, theirs verdict, f *file, ours verdict) bool {
+	a, b := &other.described, &f.described
+	lower := sameSeries(a, b) && a.Number < b.Number
+	switch {
+	case theirs == next:
+		return true
+	case theirs == repeat, theirs == skipped, theirs == ousted:
+		return false
+	case theirs == later && ours == later:
+		if resetsClock(a, b) {
+			return lower
+		}
+		return b.Begin.Sub(a.Begin) > 0
+	case theirs == later && ours == stranger:
+		return true
+	case theirs == stranger && (ours == later || ours == start):
+		return false
+	}
+	return lower // It may be a restarted encoder's first, and then this file is that encoder's too.
+}

@@ -1,0 +1,131 @@
+package upload
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file takes a request as far as knowing that it is an authorized upload, or the end of one.
+
+// uploadTimeout allows for an encoder that sends a 10 s segment as it makes it.
+const uploadTimeout = 30 * time.Second
+
+// A request is an upload, or a playlist that closes a broadcast.
+type request struct {
+	ingest.Request
+	// ctx outlives the sender's connection, which ffmpeg closes without reading its answer.
+	ctx  context.Context
+	http *http.Request
+	body *body
+	// role says why another gateway has forwarded it, if one has.
+	role role
+	// name is the file's, or that of the playlist's last file.
+	name name
+	// closing says that it is a playlist.
+	closing bool
+	// unsized says that the sender did not state a length, and so may be making the file as it goes.
+	unsized bool
+}
+
+func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
+	r := &request{
+		Request: ingest.Request{StreamKey: hr.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: hr.RemoteAddr, Came: s.Arrival()},
+		ctx:     context.WithoutCancel(hr.Context()), http: hr, unsized: hr.ContentLength < 0,
+	}
+	if forwarded {
+		r.readForwardingHeaders()
+	}
+	defer s.track(r)()
+	switch err := s.admit(w, r); {
+	case err == nil:
+	case forwarded && anotherMayServe(err):
+		http.Error(w, err.Error(), statusDeclined)
+	default:
+		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
+	}
+}
+
+// withSafeReferral drops a referral that would have the key travel in the clear, if it did not come so.
+func (r *request) withSafeReferral(err error) error {
+	if referral, ok := errors.AsType[*ingest.Referral](err); ok && !r.mayGoTo(referral.URL) {
+		return &ingest.Referral{Err: referral.Err}
+	}
+	return err
+}
+
+func (r *request) mayGoTo(url string) bool {
+	secure := r.http.TLS != nil || strings.EqualFold(r.http.Header.Get("X-Forwarded-Proto"), "https")
+	return !secure || strings.HasPrefix(url, "https://")
+}
+
+// admit checks a request's key and limits, and serves it.
+func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
+	r.Channel, err = s.Pipeline.Authorize(r.ctx, r.Request)
+	if err != nil || r.http.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
+		return err
+	}
+	defer func() {
+		// The broadcast has reported its gaps, and a request that is declined is served elsewhere.
+		if err != nil && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
+			s.Note(r.Channel, err)
+		}
+	}()
+	if err := s.CheckRoom(&proof.Header{Channel: r.Channel}, true); err != nil {
+		return err
+	}
+	if err := s.Limits.Acquire(r.Channel); err != nil {
+		return err
+	}
+	defer s.Limits.Release(r.Channel)
+	if r.http.ContentLength > maxUploadBytes {
+		return errUploadTooLarge
+	}
+	buffers := s.Memory.Hold(r.Channel)
+	defer buffers.Release()
+	if err := buffers.Resize(ingest.PieceBytes); err != nil {
+		return err
+	}
+	if _, err := buffers.Check(int(r.http.ContentLength)); err != nil {
+		return err
+	}
+	r.body = newBody(r.http.Body, s.Memory.Hold(r.Channel), func() arrival { return s.dateLastByte(r) })
+	defer r.body.release()
+	if matters, err := r.identify(); !matters {
+		return err
+	}
+	return s.route(w, r)
+}
+
+// identify reads the request's name. It reports false for a playlist that ends nothing, and for an error.
+func (r *request) identify() (matters bool, err error) {
+	id, path := splitID(r.http.PathValue("name"))
+	if path == "" {
+		path = r.http.URL.Query().Get("file") // Encoders that were made for YouTube name their files so.
+	}
+	r.name = name{key: r.StreamKey, id: id, host: r.host()}
+	if r.name.setFile(path) {
+		return true, nil
+	}
+	r.closing, err = r.readPlaylist(path)
+	return r.closing, err
+}
+
+// host names where a request comes from, even behind a proxy. Only a holder of the key can lie about it.
+func (r *request) host() string {
+	host, _, _ := net.SplitHostPort(r.Remote)
+	return cmp.Or(r.http.Header.Get("X-Forwarded-For"), host)
+}
+
+func errBadName(path string) error {
+	return fmt.Errorf("%w name %.200q: upload MPEG-TS as NUMBER.ts, such as /live/KEY/0.ts, and a playlist as NAME.m3u8", ingest.ErrMalformed, path)
+}

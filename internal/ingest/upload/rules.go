@@ -1,0 +1,205 @@
+package upload
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file decides what an upload is, by the cursor: the last file that was taken. It does no I/O and reads no clock.
+
+const (
+	// A broadcast's first file is no retry once it is retryWithin old, or replayFiles have followed that last replayLength. Its film is being sent again.
+	retryWithin, replayFiles, replayLength = 30 * time.Second, 8, 16 * time.Second
+	// The cursor's next file is overdue when it is dueSlack late, or half its length. It is never awaited for more than maxDue.
+	dueSlack, maxDue = time.Second, 15 * time.Second
+	// A stream that is on air ends a segment every streamPace.
+	streamPace = 2400 * time.Millisecond
+	// One file overtakes at most maxOvertaken others.
+	maxOvertaken = 4
+	// A number that was skipped stays too late for good, unless more than maxLost were skipped together. Those were probably two senders' numbers.
+	maxLost = 16
+)
+
+// A verdict says what a file is. The first that fits decides.
+type verdict uint8
+
+const (
+	// next follows the cursor, and is listed.
+	next verdict = iota
+	// repeat was taken before, and gets that answer.
+	repeat
+	// skipped was passed by the cursor, and gets 410.
+	skipped
+	// later is the cursor's sender's, after some that are missing. It is listed once those are overdue.
+	later
+	// ousted is from an outsider: a sender that was replaced, refused or ended by order. It gets 409.
+	ousted
+	// start has the number 0 or a new id, and takes the channel.
+	start
+	// stranger is any other. It takes the channel once the cursor's next file is overdue, and gets 409 if that comes.
+	stranger
+)
+
+// judge also returns the entry that a repeat repeats.
+func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict, *entry) {
+	earlier, outsider := h.find(f), h.outsiderOf(f, now)
+	suspect := earlier != nil || outsider != nil || now.Sub(h.contested) < playlist.OffAir
+	cursor := h.cursor()
+	// A file that an earlier broadcast had may be that one's retry, however well it fits.
+	borrowed := earlier != nil && cursor != nil && earlier.Broadcast != cursor.Broadcast
+	keptOut := outsider != nil && h.keepsOut(outsider, arrived, now)
+	switch follows := cursor != nil && h.follows(f, suspect); {
+	case follows && !borrowed:
+		return next, nil
+	case follows:
+		return later, nil
+	case earlier != nil && !h.isReplay(earlier, arrived, now):
+		return repeat, earlier
+	case keptOut && !h.mayBeOwn(f, outsider, arrived):
+		return ousted, nil
+	case earlier == nil && h.hasSkipped(f, arrived, now):
+		return skipped, nil
+	case cursor != nil && h.mayFollowLater(f):
+		return later, nil
+	case f.Number == 0 && !h.isVariant(f, arrived), !h.knows(f.Sender):
+		return start, nil
+	}
+	return stranger, nil
+}
+
+func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {
+	return o.ordered || o.replaced && h.sending(now) || !h.overdue(arrived)
+}
+
+// mayBeOwn reports whether a file that fits an outsider may be from the cursor's sender even so, as when that is the same encoder after a restart.
+func (h *history) mayBeOwn(f *playlist.UploadFile, o *outsider, arrived time.Time) bool {
+	cursor := h.cursor()
+	switch stillSends := o.last != o.from; {
+	case cursor == nil, stillSends && signsOf(&o.last, f).has(sameAddress|nextNumber|adjoiningClock):
+		return false
+	case h.mayFollowLater(f):
+		inRealTime := f.End.Sub(cursor.File.End) <= arrived.Sub(h.heard)+dueSlack
+		return inRealTime || h.isClose(f)
+	}
+	return h.hasSkipped(f, arrived, arrived) && comesAfter(f, &cursor.File)
+}
+
+// habit returns the signs by which the cursor followed the file before it.
+func (h *history) habit() signs {
+	run := h.run()
+	if len(run) < 2 {
+		return sameAddress | nextNumber | adjoiningClock
+	}
+	return signsOf(&run[len(run)-2].File, &run[len(run)-1].File) | samePattern
+}
+
+// follows reports whether a file is the cursor's next. A suspect one must have every sign that its sender's files have had.
+func (h *history) follows(f *playlist.UploadFile, suspect bool) bool {
+	run := h.run()
+	cursor := &run[len(run)-1].File
+	found := signsOf(cursor, f)
+	switch {
+	case f.Number == cursor.Number && f.Stem == cursor.Stem:
+		return false
+	case found.has(h.habit()) && found&(nextNumber|adjoiningClock) != 0:
+		return true
+	case suspect:
+		return false
+	case found.has(nextNumber):
+		return found.has(sameAddress) || found.has(samePattern|adjoiningClock)
+	}
+	// Where every file has the same timestamps, nothing tells a wrap from a restart, and nothing is lost by going on.
+	return f.Number == 0 && found.has(sameAddress) && len(run) > 1 && resetsClock(&run[len(run)-2].File, cursor) && resetsClock(cursor, f)
+}
+
+// mayFollowLater reports whether a file would follow the cursor, but for some that are missing.
+func (h *history) mayFollowLater(f *playlist.UploadFile) bool {
+	cursor := &h.cursor().File
+	found, address := signsOf(cursor, f), h.habit()&sameAddress
+	if len(h.run()) == 1 {
+		address &^= sameStem // One file does not show whether its sender's names have dates.
+	}
+	return found.has(address) && (found.has(nextNumber) || comesAfter(cursor, f))
+}
+
+// isClose reports whether a later file may just have overtaken a few.
+func (h *history) isClose(f *playlist.UploadFile) bool {
+	return f.Number <= h.cursor().File.Number+1+maxOvertaken
+}
+
+// isVariant reports whether a first file came together with the broadcast's own, under another name.
+func (h *history) isVariant(f *playlist.UploadFile, arrived time.Time) bool {
+	run := h.run()
+	return h.onAir && len(run) > 0 && run[0].File.Number == 0 && run[0].File.Stem != f.Stem && arrived.Sub(run[0].arrived) < dueSlack
+}
+
+// isReplay reports whether a file that was taken before now begins its film again.
+func (h *history) isReplay(e *entry, arrived, now time.Time) bool {
+	if neverListed := e.Listed == 0 && (e.answer == nil || e.answer.failed()); neverListed && e.File.Number > 1 && h.sending(now) {
+		return false // A sender that came in mid-stream may well retry a first file that failed.
+	}
+	if !e.First && e.File.Number != 0 {
+		return false
+	}
+	followers, followed := 0, time.Duration(0)
+	for _, other := range h.entries[slices.Index(h.entries, e)+1:] {
+		if !other.arrived.After(arrived) {
+			followers, followed = followers+1, followed+length(&other.File)
+		}
+	}
+	return !h.onAir || followers >= replayFiles && followed >= replayLength || arrived.Sub(e.arrived) >= retryWithin
+}
+
+// hasSkipped reports whether the newest broadcast has gone on without a file of its own sender.
+func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) bool {
+	run := h.run()
+	for i := len(run) - 1; i > 0; i-- {
+		before, after := &run[i-1].File, &run[i].File
+		if liesBetween(before, f, after) {
+			return after.Number <= before.Number+maxLost || h.sending(now)
+		}
+		if after.Number < before.Number {
+			return false // Earlier numbers are those of the round before a wrap.
+		}
+	}
+	if len(run) == 0 || !h.sending(now) {
+		return false
+	}
+	// It may be older than the record, or than the broadcast.
+	oldest := run[0]
+	if f.Number >= oldest.File.Number || !signsOf(&oldest.File, f).has(samePattern|sameHost) || comesAfter(&run[len(run)-1].File, f) {
+		return false
+	}
+	// But an encoder that restarts counts from 0 or 1. Such a file is late only if the broadcast has just begun without it.
+	return f.Number > 1 || oldest.File.Number <= maxLost && arrived.Sub(oldest.arrived) < retryWithin && comesAfter(f, &oldest.File)
+}
+
+// overdue reports whether the sender on air, if any, is late with its next file or segment.
+func (h *history) overdue(now time.Time) bool {
+	pace := h.pace()
+	return !h.onAir || now.Sub(h.heard) >= min(pace+max(pace/2, dueSlack), maxDue)
+}
+
+// outrun reports whether the sender on air has gone on without a file that waits, which shows that to be another's.
+func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, now time.Time) bool {
+	if v == later && h.isClose(f) && h.outsiderOf(f, now) == nil {
+		return false
+	}
+	return h.onAir && h.heard.Sub(arrived) > dueSlack
+}
+
+// missing returns about how many files lie between the cursor and a later one.
+func (h *history) missing(f *playlist.UploadFile) int {
+	cursor := &h.cursor().File
+	byClock := int((f.Begin.Sub(cursor.End) + length(f)/2) / max(length(f), near))
+	if f.Number <= cursor.Number {
+		return min(max(byClock, 0), maxLost)
+	}
+	byNumber := int(min(f.Number-cursor.Number-1, maxLost))
+	if resetsClock(cursor, f) {
+		return byNumber
+	}
+	return min(max(byClock, 0), byNumber)
+}

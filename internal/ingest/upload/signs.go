@@ -1,0 +1,99 @@
+package upload
+
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file compares two files. A sender has no connection, so without an id this is all that tells it from another.
+
+const (
+	// near is how far a file's timestamps may be from adjoining the last one's.
+	near = 500 * time.Millisecond
+	// A file that is missing may have been as long as keyframes may be apart.
+	longestFile = 10 * time.Second
+	// After numbers have wrapped, they do not show how many files are missing. Up to longestWrapSkip of media may be.
+	longestWrapSkip = 30 * time.Second
+)
+
+// signs are the ways in which a file follows another.
+type signs uint8
+
+const (
+	sameStem signs = 1 << iota
+	samePattern
+	sameHost
+	// nextNumber is one more, or the 0 or 1 of a wrap.
+	nextNumber
+	adjoiningClock
+	adjoiningCounters
+
+	sameAddress = sameStem | samePattern | sameHost
+)
+
+func (s signs) has(all signs) bool { return s&all == all }
+
+// signsOf returns none for the files of two stream keys or ids.
+func signsOf(last, f *playlist.UploadFile) (found signs) {
+	if f.Sender != last.Sender {
+		return 0
+	}
+	adjoins := f.Begin.Sub(last.End).Abs() <= tolerance(last)
+	for sign, holds := range map[signs]bool{
+		sameStem:          f.Stem == last.Stem,
+		samePattern:       f.Pattern == last.Pattern,
+		sameHost:          f.Host == last.Host,
+		nextNumber:        f.Number == last.Number+1 || adjoins && f.Number <= 1 && f.Number < last.Number,
+		adjoiningClock:    adjoins,
+		adjoiningCounters: f.Counters == last.NextCounters,
+	} {
+		if holds {
+			found |= sign
+		}
+	}
+	return found
+}
+
+func length(f *playlist.UploadFile) time.Duration { return max(f.End.Sub(f.Begin), 0) }
+
+// tolerance is near, or less after a file so short that another like it would fit.
+func tolerance(f *playlist.UploadFile) time.Duration { return min(near, length(f)/2) }
+
+// sameSeries reports whether two files have one sender's id, and names that differ only in their digits.
+func sameSeries(a, b *playlist.UploadFile) bool {
+	return a.Sender == b.Sender && a.Pattern == b.Pattern
+}
+
+// sameFile reports whether two uploads have the same name and bytes, as far as those are known.
+func sameFile(a, b *playlist.UploadFile) bool {
+	named := a.Sender == b.Sender && a.Stem == b.Stem || a.Sender == 0 // A record from before an upgrade has no name.
+	return named && a.Number == b.Number && a.Opening == b.Opening && (a.Hash == b.Hash || a.Hash == 0 || b.Hash == 0)
+}
+
+// resetsClock reports whether two files begin at one timestamp, as all do under ffmpeg's -reset_timestamps.
+func resetsClock(a, b *playlist.UploadFile) bool { return b.Begin.Sub(a.Begin).Abs() <= tolerance(a) }
+
+// comesAfter reports whether the sender of one file may have made another later, with any number of files between them.
+func comesAfter(last, f *playlist.UploadFile) bool {
+	if found := signsOf(last, f); !found.has(samePattern|sameHost) && !found.has(samePattern|adjoiningClock) {
+		return false
+	}
+	gap := f.Begin.Sub(last.End)
+	if f.Number <= last.Number {
+		return gap >= -tolerance(last) && gap <= longestWrapSkip
+	}
+	missing := time.Duration(min(f.Number-last.Number-1, 1<<20))
+	return resetsClock(last, f) || gap >= -tolerance(last) && gap <= near+missing*max(longestFile, length(last))
+}
+
+// liesBetween reports whether a file fits the hole between two that were listed one after the other.
+func liesBetween(a, f, b *playlist.UploadFile) bool {
+	if !signsOf(a, f).has(samePattern | sameHost) {
+		return false
+	}
+	if a.Number < b.Number {
+		return a.Number < f.Number && f.Number < b.Number
+	}
+	return f.Begin.Sub(a.End) >= -tolerance(a) && b.Begin.Sub(f.End) >= -tolerance(f) // The numbers have wrapped.
+}

@@ -1,0 +1,211 @@
+package playlist
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file gives a channel's uploads one owner, and binds each position to its upload. The owner decides which
+// uploads to list, and in which order. The group fences any earlier owner, and keeps the record for the next.
+
+const (
+	// An owner that has had no upload for ownerLapse loses the channel to any gateway that asks.
+	ownerLapse = 20 * time.Second
+	// uploadRecordLife is how long after a channel's last upload its record is kept.
+	uploadRecordLife = 10 * time.Minute
+)
+
+// An uploadLog is what a channel keeps of its uploads.
+type uploadLog struct {
+	// The owner is one start of a gateway: its name, and its clock.
+	owner      string
+	clock      uint64
+	epoch      uint64
+	handedOver bool
+	// heard is when an upload last had a position, or its owner last asked.
+	heard Time
+	// broadcast is the newest that an upload began, and ordered says that `channel end` has ended that.
+	broadcast uint64
+	ordered   bool
+	records   []storedUpload // by serial
+}
+
+type storedUpload struct {
+	UploadRecord
+	arrived Time
+}
+
+// A binding names the part of an upload that has a position, and the epoch of the owner that works on it. It is zero for a stream's segment.
+type binding struct {
+	serial, epoch uint64
+	index         uint32
+}
+
+func (u uploadLog) clone() uploadLog {
+	u.records = slices.Clone(u.records)
+	return u
+}
+
+// find returns where the record with this serial is, or belongs.
+func (u *uploadLog) find(serial uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(u.records, serial, func(r storedUpload, serial uint64) int { return cmp.Compare(r.Serial, serial) })
+}
+
+// expires returns when the records are dropped.
+func (u *uploadLog) expires() Time {
+	if len(u.records) == 0 {
+		return never
+	}
+	return u.heard.Add(uploadRecordLife)
+}
+
+func (u *uploadLog) expire(now Time) {
+	if u.expires() <= now {
+		u.records = nil
+	}
+}
+
+// claimUploads answers an UploadClaim from the gateway with this clock.
+func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *Uploads {
+	u := &ch.uploadLog
+	idle := now.since(u.heard)
+	vacant := u.owner == "" || idle >= ownerLapse
+	if claim.Gateway != "" && (vacant || u.owner == claim.Gateway || u.owner == claim.Displaces) {
+		changes := u.owner != claim.Gateway || u.clock != clock
+		if changes || claim.Renew {
+			u.epoch++
+		}
+		u.handedOver = u.handedOver || changes && !vacant
+		u.owner, u.clock, u.heard = claim.Gateway, clock, now
+	}
+	answer := &Uploads{
+		Owner: u.owner, Epoch: u.epoch, HandedOver: u.handedOver, Broadcast: Broadcast{ch.broadcast.Number, ch.next()},
+		Quiet: now.since(ch.heard), Idle: idle,
+	}
+	if ch.hasBroadcast() {
+		answer.OnAir, answer.Ended = ch.phase == onAir, ch.phase == ended
+		answer.Uploaded = u.broadcast == ch.broadcast.Number
+		answer.Ordered = answer.Uploaded && u.ordered
+	}
+	for i := range u.records {
+		answer.Records = append(answer.Records, ch.describeUpload(now, &u.records[i]))
+	}
+	return answer
+}
+
+func (t Time) since(earlier Time) time.Duration {
+	return time.Duration(t-min(t, earlier)) * time.Millisecond
+}
+
+func (ch *channel) describeUpload(now Time, stored *storedUpload) UploadRecord {
+	r := stored.UploadRecord
+	r.Age = now.since(stored.arrived)
+	decided := false
+	for i := range ch.pending {
+		s := &ch.pending[i]
+		if s.binding.serial != r.Serial {
+			continue
+		}
+		r.Pending, decided = true, decided || s.decided
+		if s.binding.index == 0 {
+			r.Resumable, r.At = true, s.entry.Position
+		}
+	}
+	r.Resumable = r.Resumable && !decided && r.Broadcast == ch.broadcast.Number && ch.phase == onAir
+	return r
+}
+
+// noteStart takes a broadcast that has begun.
+func (u *uploadLog) noteStart(broadcast uint64, cmd *start) {
+	if u.ordered, u.handedOver = false, false; cmd.UploadEpoch != 0 {
+		u.broadcast = broadcast
+	}
+}
+
+// noteOrder takes the end of a broadcast by `channel end`.
+func (u *uploadLog) noteOrder(broadcast uint64) { u.ordered = u.broadcast == broadcast }
+
+// takeUploadPart runs a Lease, an Open, a Decide or a Note for a part of an upload, and binds the position to that.
+func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run func() Result) Result {
+	if refusal := ch.admitUploadPart(seg, cmd.GetNote() == nil); refusal != 0 {
+		return Result{Refusal: refusal}
+	}
+	result := run()
+	if s := ch.slot(seg.Position); s == nil || s.source != seg.Source && s.lease.header != seg.Source {
+		return result
+	}
+	age := Time(seg.AgeMs)
+	if cmd.GetLease() != nil || cmd.GetNote() != nil { // These are dated by the segment's beginning.
+		age -= min(age, Time(seg.DurationMs))
+	}
+	ch.slot(seg.Position).binding = seg.Part.binding()
+	ch.recordUploadPart(seg, now-min(now, age))
+	ch.uploadLog.heard = now
+	return result
+}
+
+func (p *UploadPart) binding() binding { return binding{p.Serial, p.Epoch, p.Index} }
+
+// admitUploadPart lets any gateway finish a position that it has, and only the owner take one.
+// That may be one which an earlier owner gave to the same part.
+func (ch *channel) admitUploadPart(seg *segment, mayTakeOver bool) Refusal {
+	s, wanted := ch.slot(seg.Position), seg.Part.binding()
+	source, _ := ch.lookUp(seg.Position)
+	switch {
+	case source == seg.Source, s != nil && s.binding == wanted:
+		return 0
+	case wanted.epoch != ch.uploadLog.epoch:
+		return ErrNotOwner
+	case s == nil, s.binding == binding{}:
+		return 0
+	case s.binding.serial != wanted.serial, s.binding.index != wanted.index, s.decided, !mayTakeOver, seg.Broadcast != ch.broadcast.Number:
+		return ErrConflict
+	}
+	s.handTo(seg.Ingested.Clock)
+	return 0
+}
+
+// handTo frees an undecided position of its source, for another gateway's copy of the same upload. The deadline stays.
+// The last holder's workers may have had the trailer, so the position's outputs must now be checked.
+func (s *slot) handTo(gateway uint64) {
+	s.deadline = min(s.deadline, s.expires())
+	s.source, s.lease, s.ageUnknown = proof.Hash{}, lease{}, false
+	s.holder, s.contested, s.exposed = gateway, true, true
+}
+
+func (ch *channel) recordUploadPart(seg *segment, arrived Time) {
+	u, part := &ch.uploadLog, seg.Part
+	i, found := u.find(part.Serial)
+	if !found {
+		first := seg.Position == ch.broadcast.Next
+		u.records = slices.Insert(u.records, i, storedUpload{UploadRecord: UploadRecord{Serial: part.Serial, Broadcast: seg.Broadcast, First: first}})
+		u.handedOver = false
+	}
+	r := &u.records[i]
+	if r.File.Hash == 0 {
+		r.File, r.arrived = part.File, arrived
+	}
+	if part.Last {
+		r.Parts = part.Index + 1
+	}
+	u.records = slices.Delete(u.records, 0, max(len(u.records)-RememberedUploads, 0))
+}
+
+// recordShown counts a position that viewers can now see.
+func (ch *channel) recordShown(s *slot) {
+	i, found := ch.uploadLog.find(s.binding.serial)
+	if !found {
+		return
+	}
+	r := &ch.uploadLog.records[i]
+	if s.entry.Gap() {
+		r.Gap = true
+		return
+	}
+	r.Listed++
+	r.Partial = r.Partial || s.entry.Lacks(ch.ladder)
+}

@@ -1,0 +1,114 @@
+package playlist
+
+import (
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file converts the types of uploadfile.go and uploadlog.go to and from their messages.
+
+// Proto returns the claim's message.
+func (c UploadClaim) Proto() *pb.UploadClaim {
+	return &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew}
+}
+
+func (f *UploadFile) proto() *pb.UploadFile {
+	return &pb.UploadFile{
+		Sender: f.Sender, Host: f.Host, Stem: f.Stem, Pattern: f.Pattern, Number: f.Number, Opening: f.Opening, Hash: f.Hash,
+		Begin: uint32(f.Begin), End: uint32(f.End), Counters: uint32(f.Counters), NextCounters: uint32(f.NextCounters),
+	}
+}
+
+func uploadFileOf(m *pb.UploadFile) UploadFile {
+	return UploadFile{
+		Sender: m.GetSender(), Host: m.GetHost(), Stem: m.GetStem(), Pattern: m.GetPattern(), Number: m.GetNumber(), Opening: m.GetOpening(), Hash: m.GetHash(),
+		Begin: Stamp(m.GetBegin()), End: Stamp(m.GetEnd()), Counters: uint16(m.GetCounters()), NextCounters: uint16(m.GetNextCounters()),
+	}
+}
+
+// Proto returns nil for no part.
+func (p *UploadPart) Proto() *pb.UploadPart {
+	if p == nil {
+		return nil
+	}
+	return &pb.UploadPart{Epoch: p.Epoch, Serial: p.Serial, File: p.File.proto(), Index: p.Index, Last: p.Last}
+}
+
+func uploadPartOf(m *pb.UploadPart) *UploadPart {
+	if m.GetSerial() == 0 {
+		return nil
+	}
+	return &UploadPart{m.Epoch, m.Serial, uploadFileOf(m.File), m.Index, m.Last}
+}
+
+func (b binding) proto() *pb.UploadPart {
+	if b.serial == 0 {
+		return nil
+	}
+	return &pb.UploadPart{Epoch: b.epoch, Serial: b.serial, Index: b.index}
+}
+
+func bindingOf(m *pb.UploadPart) binding { return binding{m.GetSerial(), m.GetEpoch(), m.GetIndex()} }
+
+func (r UploadRecord) proto() *pb.UploadRecord {
+	return &pb.UploadRecord{
+		Serial: r.Serial, Broadcast: r.Broadcast, File: r.File.proto(), First: r.First, Parts: r.Parts, Listed: r.Listed, Gap: r.Gap, Partial: r.Partial,
+		AgeMs: uint64(r.Age.Milliseconds()), Pending: r.Pending, Resumable: r.Resumable, At: uint64(r.At),
+	}
+}
+
+func uploadRecordOf(m *pb.UploadRecord) UploadRecord {
+	return UploadRecord{
+		Serial: m.Serial, Broadcast: m.Broadcast, File: uploadFileOf(m.File), First: m.First, Parts: m.Parts, Listed: m.Listed, Gap: m.Gap, Partial: m.Partial,
+		Age: milliseconds(m.AgeMs), Pending: m.Pending, Resumable: m.Resumable, At: proof.Position(m.At),
+	}
+}
+
+func milliseconds(ms uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+func (u *Uploads) proto() *pb.Uploads {
+	if u == nil {
+		return nil
+	}
+	return &pb.Uploads{
+		Owner: u.Owner, Epoch: u.Epoch, HandedOver: u.HandedOver, Broadcast: u.Broadcast.Number, Next: uint64(u.Broadcast.Next),
+		Uploaded: u.Uploaded, OnAir: u.OnAir, Ended: u.Ended, Ordered: u.Ordered,
+		QuietMs: uint64(u.Quiet.Milliseconds()), IdleMs: uint64(u.Idle.Milliseconds()), Records: convert(u.Records, UploadRecord.proto),
+	}
+}
+
+func uploadsOf(m *pb.Uploads) *Uploads {
+	if m == nil {
+		return nil
+	}
+	return &Uploads{
+		Owner: m.Owner, Epoch: m.Epoch, HandedOver: m.HandedOver, Broadcast: Broadcast{m.Broadcast, proof.Position(m.Next)},
+		Uploaded: m.Uploaded, OnAir: m.OnAir, Ended: m.Ended, Ordered: m.Ordered,
+		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: convert(m.Records, uploadRecordOf),
+	}
+}
+
+// proto returns nil for a channel that has had no upload.
+func (u *uploadLog) proto() *pb.UploadLog {
+	if u.epoch == 0 && u.heard == 0 && len(u.records) == 0 {
+		return nil
+	}
+	return &pb.UploadLog{
+		Owner: u.owner, Clock: u.clock, Epoch: u.epoch, HandedOver: u.handedOver, Heard: uint64(u.heard), Broadcast: u.broadcast, Ordered: u.ordered,
+		Records: convert(u.records, func(r storedUpload) *pb.UploadRecord {
+			m := r.proto()
+			m.Arrived = uint64(r.arrived)
+			return m
+		}),
+	}
+}
+
+func uploadLogOf(m *pb.UploadLog) uploadLog {
+	return uploadLog{
+		owner: m.GetOwner(), clock: m.GetClock(), epoch: m.GetEpoch(), handedOver: m.GetHandedOver(), heard: Time(m.GetHeard()),
+		broadcast: m.GetBroadcast(), ordered: m.GetOrdered(),
+		records: convert(m.GetRecords(), func(m *pb.UploadRecord) storedUpload { return storedUpload{uploadRecordOf(m), Time(m.Arrived)} }),
+	}
+}
