@@ -119,9 +119,9 @@ func (n *network) replaceSlowly(pattern string, meanwhile func(), check func(add
 	for _, free := range frees {
 		free()
 	}
-	n.run(0, "add", added.Name, added.Address, "--timeout=5m")
+	n.run("add", added.Name, added.Address, "--timeout=5m")
 	check(added)
-	n.run(0, "remove", old.Name, "--timeout=5m")
+	n.run("remove", old.Name, "--timeout=5m")
 }
 
 func TestMembersChangeOnlyOnceDisputesAreCopied(t *testing.T) {

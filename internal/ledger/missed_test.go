@@ -89,7 +89,7 @@ func TestRestoresThatANodeMissesLoseNothing(t *testing.T) {
 				want := n.confirmed()
 				n.stopAll()
 				n.restoreWithout(dice.IntN(len(n.members)), n.replay("ledger-*/archive"), fmt.Sprint(".lost-", restores))
-				n.run(0, "release")
+				n.release()
 				for _, m := range n.members[:2] { // The first that is up leads, so two nodes answer.
 					n.stops[m.Name]()
 					require.Equal(t, want, n.confirmed(), "without %s", m.Name)

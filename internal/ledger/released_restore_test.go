@@ -130,7 +130,7 @@ func TestReleasedChangeLogsAreRedone(t *testing.T) {
 	require.Contains(t, out.Warnings[0], `refused (there is no channel "unused")`)
 	require.Contains(t, out.Warnings[1], "operator op is short by 500")
 	require.True(t, out.Paused)
-	n.run(0, "release")
+	n.release()
 	must(n.gateway.Redeem(n.ctx, &pb.RedeemRequest{Ticket: must(os.ReadFile(n.path("unclaimed.ticket")))}))
 	all := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true}))
 	op, acme, late := all.Operators[0], all.Accounts[0], all.Accounts[1]

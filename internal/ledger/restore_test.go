@@ -48,13 +48,14 @@ func (n *network) stopAll() {
 	}
 }
 
-// run runs a command of `tombola ledger` as the admin.
-func (n *network) run(status int, args ...string) string {
-	got, said := n.try(args...)
-	require.Equal(n, status, got, said)
+// run is try for a command that must succeed.
+func (n *network) run(args ...string) string {
+	status, said := n.try(args...)
+	require.Zero(n, status, said)
 	return said
 }
 
+// try runs a command of `tombola ledger` as the admin.
 func (n *network) try(args ...string) (status int, said string) {
 	require.NoError(n, n.admin.Save(n.path("admin.key")))
 	var out bytes.Buffer
@@ -62,6 +63,8 @@ func (n *network) try(args ...string) (status int, said string) {
 	status = cli.Main(n.ctx, "", args, &out, &out)
 	return status, out.String()
 }
+
+func (n *network) release() { n.run("release") }
 
 func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 	t.Parallel()
@@ -109,7 +112,7 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 		require.Equal(t, connect.CodeFailedPrecondition, code(withdraw("again", 999_000)))
 		n.until(func() bool { return n.round() > restored.Round+10 })
 		require.Equal(t, want, books())
-		n.run(0, "release")
+		n.release()
 		require.ErrorContains(t, second(withdraw("again", 999_000)), "has a deposit of 0")
 		must(n.operator.WithdrawEarnings(ctx, &pb.WithdrawEarningsRequest{Operator: "op", Amount: 1}))
 		n.until(func() bool { return inspect().Operators[0].Withdrawn == 501 })

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// BackupEvery bounds the entries that a restore must replay.
-	BackupEvery = time.Hour
+	// backupEvery bounds the entries that a restore must replay. Each node takes up to backupSpread less,
+	// or all would slow their disks at the same moment.
+	backupEvery, backupSpread = time.Hour, 2 * time.Minute
 	// A backup that failed is tried again after failedBackupPause, and a node that has no state yet is asked every statePoll.
 	failedBackupPause, statePoll = 5 * time.Second, 20 * time.Millisecond
 	usageEvery                   = time.Minute
@@ -32,12 +33,12 @@ func (w *Writer) writeBackups(ctx context.Context) {
 func (w *Writer) backUpIfDue() time.Duration {
 	w.mu.Lock()
 	chain, age := w.chain, time.Since(w.backedUp)
-	due, useless := !chain.hasBackup || age >= BackupEvery, w.newest == nil || w.entriesErr != nil
+	due, useless := !chain.hasBackup || age >= w.backupEvery, w.newest == nil || w.entriesErr != nil
 	w.mu.Unlock()
 	if !due {
-		return BackupEvery - age
+		return w.backupEvery - age
 	} else if useless {
-		return BackupEvery // The next entry, or the next write that works, wakes the loop.
+		return w.backupEvery // The next entry, or the next write that works, wakes the loop.
 	}
 	// The name comes first, so that no file that is older by name begins after this state.
 	path := w.nextPath(backupKind)
@@ -52,7 +53,7 @@ func (w *Writer) backUpIfDue() time.Duration {
 	if err := w.prune(); err != nil {
 		slog.Warn("could not remove the archive's old files", "dir", w.Dir, "error", err)
 	}
-	return BackupEvery
+	return w.backupEvery
 }
 
 func (w *Writer) noteBackup(of *chain, mark *moneyv1.Mark, err error) error {

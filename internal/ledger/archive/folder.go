@@ -65,6 +65,8 @@ func (f *folder) create(path string, write func(io.Writer) error) (vfs.File, err
 	if err != nil {
 		return nil, err
 	}
+	// One long sync at the end of a backup would hold up the log, if that is on the same disk.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: backupPartBytes})
 	if err := cmp.Or(write(file), file.Sync(), f.sync(f.Dir)); err != nil {
 		return nil, cmp.Or(err, file.Close(), f.FS.Remove(path))
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -56,6 +57,7 @@ type Writer struct {
 	folder
 	// These wake the two goroutines that use the disk.
 	entriesDue, backupDue chan struct{}
+	backupEvery           time.Duration
 
 	mu          sync.Mutex
 	queue       []*moneyv1.Batch
@@ -85,7 +87,7 @@ type chain struct {
 func Open(cfg Config) (*Writer, error) {
 	w := &Writer{
 		entriesDue: make(chan struct{}, 1), backupDue: make(chan struct{}, 1),
-		chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(),
+		chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(), backupEvery: backupEvery - rand.N(backupSpread),
 	}
 	w.Config = cfg
 	return w, w.open()

@@ -56,7 +56,7 @@ func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
 	a := &pb.Account{Name: r.Name, Owner: r.Owner, Nonce: r.Nonce, RateCap: cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))}
 	s.accounts[a.Name] = &account{Account: a}
 	s.feed.touch(a)
-	s.log(&pb.Change{Change: &pb.Change_CreateAccount{CreateAccount: r}})
+	s.countChange(inLogs4And5)
 	return a, nil
 }
 
@@ -86,7 +86,7 @@ func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*
 		a.Reserve += r.Reserve
 		a.Funded += r.Deposit + r.Reserve
 		s.collectAdvance(a)
-		s.log(&pb.Change{Change: &pb.Change_FundAccount{FundAccount: r}})
+		s.countChange(inLogs4And5)
 		s.feed.touch(a.Account)
 		return nil
 	})
@@ -124,7 +124,7 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 			setLimits(a.Limits, r.Limits, nil)
 		}
 		s.orderChannels(a)
-		s.log(&pb.Change{Change: &pb.Change_UpdateAccount{UpdateAccount: r}})
+		s.countChange(inLogs4)
 		s.feed.touch(a.Account)
 		return nil
 	})
@@ -141,7 +141,7 @@ func (s *state) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest
 			return err
 		}
 		s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve)
-		s.log(&pb.Change{Change: &pb.Change_WithdrawFunds{WithdrawFunds: r}})
+		s.countChange(inLogs4And5)
 		return nil
 	})
 }

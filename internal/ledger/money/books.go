@@ -165,7 +165,7 @@ func (s *state) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
 	*a.source(b) += b.Prize
 	s.collectAdvance(a)
-	s.log(&pb.Change{Change: &pb.Change_ReturnBook{ReturnBook: b.Id}})
+	s.countChange(inLogs5)
 	s.feed.touch(a.Account)
 }
 

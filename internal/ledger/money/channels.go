@@ -139,8 +139,7 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 		}
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {
-			access := &pb.UpdateChannelRequest{Name: r.Name, StreamKeyHash: r.StreamKeyHash, Suspended: r.Suspended, Delete: r.Delete}
-			s.log(&pb.Change{Change: &pb.Change_UpdateChannel{UpdateChannel: access}})
+			s.countChange(inLogs4)
 		}
 		return nil
 	})

@@ -38,7 +38,7 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	w := s.workers[proof.Key(c.Worker)]
 	if w.Standing == pb.Worker_STANDING_BANNED {
 		if w.HeldUntil > 0 && s.noteEvidence(w, c.Id) {
-			s.log(&pb.Change{Change: &pb.Change_MoreEvidence{MoreEvidence: &pb.Conviction{Id: c.Id, Worker: w.Key}}})
+			s.countChange(inLogs5)
 		}
 		for _, earlier := range slices.Backward(s.convictions) {
 			if bytes.Equal(earlier.Worker, w.Key) {
@@ -64,11 +64,7 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 		s.convictions = s.convictions[1:]
 	}
 	s.convictions = append(s.convictions, c)
-	logged := &pb.Change_Convict{Conviction: c, Refunds: map[string]uint64{}}
-	for _, refund := range convict.Refunds {
-		logged.Refunds[refund.Account] = refund.Amount
-	}
-	s.log(&pb.Change{Change: &pb.Change_Convict_{Convict: logged}})
+	s.countChange(inLogs5)
 	return c, nil
 }
 
@@ -144,7 +140,7 @@ func (s *state) forfeit(c *pb.Conviction, w *worker) {
 	s.today(s.operators[w.Operator]).Forfeited += w.Bond
 	w.Bond = 0
 	s.feed.touch(w.Worker)
-	s.log(&pb.Change{Change: &pb.Change_ForfeitBond{ForfeitBond: c.Id}})
+	s.countChange(inLogs5)
 }
 
 func (s *state) suspect(o *operator) {

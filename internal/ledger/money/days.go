@@ -13,8 +13,6 @@ const (
 	keptDays = 92
 	// maxCause bounds a tally, and leaves room for causes that a later gateway knows.
 	maxCause = 15
-	// logWorkMs is how often tallies go to the change log. A line for each report would be several a second from each gateway.
-	logWorkMs = 60_000
 )
 
 // today returns the record of an operator's day, to be added to. Commands without a date leave none.
@@ -41,45 +39,9 @@ func (s *state) tally(tallies []*pb.ReportRequest_WorkerTally) {
 			o := s.operators[w.Operator]
 			today := s.today(o)
 			today.Tally = AddTally(today.Tally, t.Tally)
-			if s.since(version5) && s.usesChangeLog() && s.now > 0 && !slices.Contains(o.unlogged, today.Day) {
-				o.unlogged = append(o.unlogged, today.Day)
-			}
+			s.noteWork(o, today.Day)
 		}
 	}
-}
-
-// logWork logs each day's sum, and not what it gained, since a backup may have part of that.
-func (s *state) logWork() {
-	for _, name := range keys(s.operators) {
-		o := s.operators[name]
-		for _, day := range o.days {
-			if slices.Contains(o.unlogged, day.Day) {
-				s.log(&pb.Change{Change: &pb.Change_Work_{Work: &pb.Change_Work{Operator: name, Day: day.Day, Tally: day.Tally}}})
-			}
-		}
-		o.unlogged = nil
-	}
-}
-
-// redoWork keeps the later of two sums, in whatever order they come.
-func (s *state) redoWork(w *pb.Change_Work) error {
-	o, err := s.operatorFor(redoer, w.Operator, ownerOrAdmin)
-	if err != nil {
-		return err
-	}
-	if day := o.day(w.Day); entries(w.Tally) > entries(day.Tally) {
-		day.Tally = AddTally(nil, w.Tally)
-	}
-	return nil
-}
-
-// entries counts a tally's tickets and voids, which only grow.
-func entries(t *pb.Tally) uint64 {
-	count := t.GetTickets()
-	for _, v := range t.GetVoids() {
-		count += v.Tickets
-	}
-	return count
 }
 
 // AddTally adds more to sum, which may be nil, and returns it.

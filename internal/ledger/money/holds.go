@@ -51,8 +51,7 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 	w.HeldWins += b.Prize
 	s.today(s.operators[w.Operator]).Held += b.Prize
 	s.feed.touch(w.Worker)
-	held := &pb.Change_HeldPrize{Book: b.Book, Winner: b.winner, Conviction: s.holding(w).Id}
-	s.log(&pb.Change{Change: &pb.Change_HeldPrize_{HeldPrize: held}})
+	s.countChange(inLogs5)
 }
 
 // heldWins returns the books that wait for the end of a conviction's hold.
@@ -86,7 +85,7 @@ func (s *state) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
 		case c.HeldUntil == 0:
 			return nil, Refuse(Unmet, "the bond of worker %x has been forfeited, so it is too late to overturn; fund its operator instead", c.Worker)
 		default:
-			s.log(&pb.Change{Change: &pb.Change_Overturn{Overturn: r}})
+			s.countChange(inLogs4And5)
 			return s.acquit(c), nil
 		}
 	}

@@ -37,7 +37,7 @@ func (s *state) begin(life *pb.Life, upgrade bool) {
 		l.Earlier = append(l.Earlier, l.Present)
 	}
 	if l.Present = life; len(l.Earlier) > 0 || l.WithdrawalsHeld || upgrade {
-		s.logLineage(upgrade)
+		s.countChange(inLogs5)
 	}
 }
 

@@ -40,7 +40,7 @@ func (s *state) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error
 	}
 	o := &pb.Operator{Name: r.Name, Key: r.Key}
 	s.operators[o.Name] = &operator{Operator: o}
-	s.log(&pb.Change{Change: &pb.Change_CreateOperator{CreateOperator: r}})
+	s.countChange(inLogs4And5)
 	return o, nil
 }
 
@@ -53,7 +53,7 @@ func (s *state) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) 
 		o.Balance += r.Amount
 		o.Funded += r.Amount
 		s.today(o).Funded += r.Amount
-		s.log(&pb.Change{Change: &pb.Change_FundOperator{FundOperator: r}})
+		s.countChange(inLogs4And5)
 		return nil
 	})
 }
@@ -68,7 +68,7 @@ func (s *state) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsR
 			return err
 		}
 		s.lockEarnings(o, r.RequestId, r.Amount)
-		s.log(&pb.Change{Change: &pb.Change_WithdrawEarnings{WithdrawEarnings: r}})
+		s.countChange(inLogs4And5)
 		return nil
 	})
 }

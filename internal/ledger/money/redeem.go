@@ -83,7 +83,6 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 }
 
 func (s *state) award(b *book, w *worker, offset uint64) {
-	wasHeld := b.isHeld()
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
 	if b.awaitsCharge() {
@@ -96,10 +95,7 @@ func (s *state) award(b *book, w *worker, offset uint64) {
 	w.Won += b.Prize
 	w.paidBy[b.Account] += b.Prize
 	s.feed.touch(w.Worker)
-	s.log(&pb.Change{Change: &pb.Change_Prize_{Prize: &pb.Change_Prize{
-		Book: b.Id, Account: b.Account, FromReserve: b.FromReserve, Operator: o.Name,
-		Worker: w.Key, Amount: b.Prize, Offset: offset, WasHeld: wasHeld,
-	}}})
+	s.countChange(inLogs5)
 }
 
 // Claim returns the command's form of a ticket that this incarnation key is known to have signed.

@@ -54,10 +54,27 @@ func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawals
 		return s.releaseV5(r)
 	}
 	if s.lineage.WithdrawalsHeld {
+		if s.recovery.Paused {
+			s.drawSealedRounds()
+		}
 		s.lineage.WithdrawalsHeld, s.recovery.Paused = false, false
 		s.relockBonds()
 	}
 	return &pb.ReleaseWithdrawalsResponse{}, nil
+}
+
+// drawSealedRounds comes before any book is sold again. The entries that are missing may have made those seeds public,
+// and a worker that knew the seed of a new book's round would take only its winning ticket.
+func (s *state) drawSealedRounds() {
+	rounds := keys(s.sealed)
+	if len(rounds) == 0 {
+		return
+	}
+	last := rounds[len(rounds)-1]
+	for entropy := s.sealed[last]; s.round < last; {
+		s.seal(s.round+1, entropy[:])
+		_ = s.advance(&pb.Draw{Round: s.round + 1, Seed: entropy[:]}, 0) // It is the very next round.
+	}
 }
 
 // postponeForfeits adds a round to the holds that would end now, since staff may have overturned them in entries that are lost.

@@ -14,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (s *saga) fund(id string, deposit, reserve uint64) {
-	s.must(admin, &pb.FundAccountRequest{RequestId: id, Account: "acme", Deposit: deposit, Reserve: reserve})
+func (s *saga) fund(deposit, reserve uint64) {
+	s.must(admin, &pb.FundAccountRequest{RequestId: "invoice", Account: "acme", Deposit: deposit, Reserve: reserve})
 }
 
 func (s *saga) withdraw(id string, deposit, reserve uint64) {
@@ -76,6 +76,20 @@ func TestABackupAloneSellsNoBookBeforeTheRelease(t *testing.T) {
 	})
 }
 
+func TestNoBookIsSoldForARoundWhoseSeedWasDrawnInLostEntries(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		order := s.order("acme", 900, 900)
+		order.Draw += 5
+		s.lodge(stub(s.buy("g0", order), "w0", 0, 900))
+		before := s.hole(func() { s.advance(6) })
+		s.advance(1)
+		s.restore(before)
+		s.release()
+		require.GreaterOrEqual(t, s.round(), order.Draw)
+		require.EqualValues(t, 900, s.worker("w0").Won)
+	})
+}
+
 func TestABondThatWasPaidOutIsNotPaidAgainAfterARestore(t *testing.T) {
 	for _, holed := range []bool{false, true} {
 		inSaga(t, func(s *saga) {
@@ -100,7 +114,7 @@ func TestABondThatWasPaidOutIsNotPaidAgainAfterARestore(t *testing.T) {
 
 func TestWhatAWithdrawalLacksFreezesItsFundsUntilItIsCovered(t *testing.T) {
 	inSaga(t, func(s *saga) {
-		before := s.hole(func() { s.fund("invoice", 0, 1_000_000) })
+		before := s.hole(func() { s.fund(0, 1_000_000) })
 		s.withdraw("payout", 0, 1_000_000)
 		s.advance(s.rules.UnlockRounds)
 		want := s.account("acme")
@@ -114,7 +128,7 @@ func TestWhatAWithdrawalLacksFreezesItsFundsUntilItIsCovered(t *testing.T) {
 		require.Nil(t, s.buy("g0", s.order("acme", 1, 1)))
 		s.refused(money.Unmet, as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 1})
 
-		s.fund("invoice", 0, 1_000_000)
+		s.fund(0, 1_000_000)
 		s.withdraw("payout", 0, 1_000_000) // Its owner may well send it again.
 		s.advance(s.rules.UnlockRounds)
 		require.True(t, proto.Equal(want, s.account("acme")), "%v", s.account("acme"))
@@ -124,7 +138,7 @@ func TestWhatAWithdrawalLacksFreezesItsFundsUntilItIsCovered(t *testing.T) {
 
 func TestAFullerLogLeavesDepositAndReserveAsTheyWere(t *testing.T) {
 	inSaga(t, func(s *saga) {
-		before := s.hole(func() { s.fund("invoice", 0, 1_000_000) }, 0)
+		before := s.hole(func() { s.fund(0, 1_000_000) }, 0)
 		s.withdraw("payout", 0, 1_000_000)
 		funds := func() []uint64 {
 			return []uint64{s.account("acme").Deposit, s.account("acme").Reserve, s.account("acme").Unlocking}
@@ -241,7 +255,7 @@ func (s *saga) requireTakenOnce() {
 
 func TestAWithdrawalThatTwoLivesPaidIsTakenOnceThoughTheLogsHaveAHole(t *testing.T) {
 	inSaga(t, func(s *saga) {
-		s.paidByTwoLives(func() { s.hole(func() { s.fund("invoice", 0, 777) }) })
+		s.paidByTwoLives(func() { s.hole(func() { s.fund(0, 777) }) })
 		s.stopped("hole")
 		s.restore(s.hash())
 		s.requireTakenOnce()
@@ -251,7 +265,7 @@ func TestAWithdrawalThatTwoLivesPaidIsTakenOnceThoughTheLogsHaveAHole(t *testing
 func TestAWithdrawalThatTwoLivesPaidIsTakenOnceThoughALaterReleaseIsRedoneFirst(t *testing.T) {
 	for choice := range 3 {
 		inSaga(t, func(s *saga) {
-			backup, first := s.paidByTwoLives(func() { s.fund("invoice", 0, 777) })
+			backup, first := s.paidByTwoLives(func() { s.fund(0, 777) })
 			ends := []string{first, s.hash()}
 			s.load(backup)
 			s.release()
@@ -313,7 +327,7 @@ func TestARestoreIsNotTakenForUndoneThoughTheLostLedgersClockWasAhead(t *testing
 			s.newDisks()
 			s.load(backup)
 			s.release()
-			s.fund("invoice", 700, 0)
+			s.fund(700, 0)
 			all := slices.Concat(old, s.folders)
 			require.Len(t, s.stopped("forks", all...), 2, "no date chooses")
 			require.Len(t, s.restore(s.hash(), all...).EnterAgain, 1, "the channel")
@@ -351,7 +365,7 @@ func TestWhatWasDoneInAPauseWithNoRedoOutlivesAFastClock(t *testing.T) {
 	inSaga(t, func(s *saga) {
 		_, backup := s.afterAFastClock()
 		s.load(backup)
-		s.fund("invoice", 777, 0)
+		s.fund(777, 0)
 		s.stopped("forks")
 		s.restore(s.hash())
 		require.EqualValues(t, 3_000_777, s.account("acme").Deposit, "the funding was dropped")

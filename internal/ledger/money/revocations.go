@@ -24,7 +24,7 @@ func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
 	// There is no limit: a thief with an admin key would fill it, and could then not be revoked.
 	s.revoked[holderOf(h)] = h
 	s.feed.touch(h)
-	s.log(&pb.Change{Change: &pb.Change_Revoke{Revoke: h}})
+	s.countChange(inLogs4And5)
 	// The gateway's books stay in escrow: honest workers may hold their tickets.
 	if g := s.gateways[h.Name]; g != nil && s.removed(h.Name) {
 		g.Absent = true

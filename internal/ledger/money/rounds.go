@@ -34,9 +34,7 @@ func (s *state) advance(draw *pb.Draw, unarchivedFrom uint64) error {
 	if s.lineage.Resuming {
 		s.resume(draw.Seed)
 	}
-	if last/logWorkMs != s.now/logWorkMs {
-		s.logWork()
-	}
+	s.logWork(last)
 	seed, sealed := s.sealed[s.round]
 	if !sealed {
 		seed = ticket.Seed(draw.Seed)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
-	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -92,14 +91,14 @@ func (s *state) unlock(u *moneyv1.Unlock) {
 	if s.hooks.Unlocked != nil && s.since(version6) {
 		s.hooks.Unlocked(u)
 	}
-	s.log(&pb.Change{Change: &pb.Change_Payout_{Payout: &pb.Change_Payout{Account: u.GetAccount(), Operator: u.GetOperator(), Amount: u.Amount}}})
+	s.countChange(inLogs4And5)
 }
 
 func (s *state) returnBond(w *worker) {
 	s.operators[w.Operator].Balance += w.Bond
 	w.Bond = 0
 	s.feed.touch(w.Worker)
-	s.log(&pb.Change{Change: &pb.Change_ReturnBond{ReturnBond: w.Key}})
+	s.countChange(inLogs5)
 }
 
 func (s *state) lockBond(w *worker) {

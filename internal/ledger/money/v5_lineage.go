@@ -88,10 +88,6 @@ func (s *state) hasAnyAfter(c *pb.Change) bool {
 	})
 }
 
-func (s *state) logLineage(upgrade bool) {
-	s.log(&pb.Change{Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Lives: s.lineage.Earlier, Upgrade: upgrade}}})
-}
-
 // outlive keeps the present life the newest, when a clock was wrong and a log has a later name.
 func (s *state) outlive(name int64) {
 	was := s.lineage.Present

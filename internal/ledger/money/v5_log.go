@@ -1,14 +1,39 @@
 package money
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// log gives a change the serial that its line has in a released build's change log. An import goes on from the last.
+// Released builds numbered the lines of their change logs, and kept the count in the state. A replay of their entries
+// must reach the same count, since an import goes on from it. Nothing is counted since version 6.
+
+// A loggedIn says which versions had a line for a kind of change.
+type loggedIn int
+
+const (
+	inLogs4 loggedIn = iota
+	inLogs4And5
+	inLogs5
+)
+
+func (s *state) countChange(versions loggedIn) {
+	if s.since(version5) && versions != inLogs4 || !s.since(version5) && s.upgraded && versions != inLogs5 {
+		s.log(&pb.Change{})
+	}
+}
+
+func (s *state) countRetirement(w *worker) {
+	if s.since(version5) {
+		s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
+	}
+}
+
+// log gives a change its serial.
 func (s *state) log(c *pb.Change) {
-	if !s.usesChangeLog() || s.redoing || !s.logs(c) {
+	if !s.usesChangeLog() || s.redoing {
 		return
 	}
 	life := s.lineage.Present
@@ -24,14 +49,68 @@ func (s *state) log(c *pb.Change) {
 	}
 }
 
-// logs reports whether the command's version has this kind of change. A released log must replay to the serials that it gave.
-func (s *state) logs(c *pb.Change) bool {
-	switch c.Change.(type) {
-	case *pb.Change_UpdateAccount, *pb.Change_UpdateChannel: // An Edit has since taken their place.
-		return s.upgraded && !s.since(version5)
-	case *pb.Change_CreateAccount, *pb.Change_CreateOperator, *pb.Change_FundAccount, *pb.Change_FundOperator,
-		*pb.Change_WithdrawFunds, *pb.Change_WithdrawEarnings, *pb.Change_Payout_, *pb.Change_Revoke, *pb.Change_Overturn:
-		return s.upgraded
+// noteBackup allows for books that are bought while the backup is read.
+func (s *state) noteBackup() {
+	if s.usesChangeLog() {
+		s.lineage.BackedUpDraws = s.round + 2*s.rules.BookRounds
 	}
-	return s.since(version5)
+}
+
+// addAndCountVoids counts only those of a book that a backup may have.
+func (s *state) addAndCountVoids(b *book, more []*pb.Slice) bool {
+	const perLine = 256
+	before := b.VoidTotal
+	taken := b.addVoids(more)
+	if b.VoidTotal > before && b.Draw <= s.lineage.BackedUpDraws {
+		for range slices.Chunk(more, perLine) {
+			s.countChange(inLogs5)
+		}
+	}
+	return taken
+}
+
+func (s *state) noteWork(o *operator, day uint32) {
+	if s.version == version5 && s.now > 0 && !slices.Contains(o.unlogged, day) {
+		o.unlogged = append(o.unlogged, day)
+	}
+}
+
+// logWorkMs is how often tallies go to the change log. A line for each report would be several a second from each gateway.
+const logWorkMs = 60_000
+
+// logWork logs each day's sum, and not what it gained, since a backup may have part of that.
+func (s *state) logWork(lastRoundMs int64) {
+	if lastRoundMs/logWorkMs == s.now/logWorkMs {
+		return
+	}
+	for _, name := range keys(s.operators) {
+		o := s.operators[name]
+		for _, day := range o.days {
+			if slices.Contains(o.unlogged, day.Day) {
+				s.countChange(inLogs5)
+			}
+		}
+		o.unlogged = nil
+	}
+}
+
+// redoWork keeps the later of two sums, in whatever order they come.
+func (s *state) redoWork(w *pb.Change_Work) error {
+	o, err := s.operatorFor(redoer, w.Operator, ownerOrAdmin)
+	if err != nil {
+		return err
+	}
+	if day := o.day(w.Day); entries(w.Tally) > entries(day.Tally) {
+		day.Tally = AddTally(nil, w.Tally)
+	}
+	return nil
+}
+
+// entries counts a tally's tickets and voids, which only grow.
+func entries(t *pb.Tally) uint64 {
+	count := t.GetTickets()
+	for _, v := range t.GetVoids() {
+		count += v.Tickets
+	}
+	return count
 }

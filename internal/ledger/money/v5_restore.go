@@ -42,7 +42,7 @@ func (s *state) releaseV5(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawa
 	}
 	l.WithdrawalsHeld, l.Redone, l.Release, l.Stamps, l.PaidEarly = false, false, nil, nil, nil
 	if paused {
-		s.logLineage(false)
+		s.countChange(inLogs5)
 		s.relockBonds()
 		s.recallBooks()
 		s.settleDue()

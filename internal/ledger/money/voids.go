@@ -26,35 +26,19 @@ func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.
 	reply := &pb.ReportResponse{}
 	for _, report := range reports {
 		switch b := s.book(report.Book); {
-		case b == nil || b.Draw <= s.round && !b.AwaitsVoids || b.isHeld(): // One that a redo holds was drawn in another life.
+		case b == nil || b.Draw <= s.round && !b.AwaitsVoids || b.isHeld():
 			reply.TooLate = append(reply.TooLate, report.Book)
 		case !bytes.Equal(b.Run, incarnation):
 			reply.Refused = append(reply.Refused, report.Book)
 		case b.State != pb.Book_STATE_ESCROWED:
 			// It is all void already.
-		case !s.addVoids(b, report.Slices):
+		case !s.addAndCountVoids(b, report.Slices):
 			reply.Refused = append(reply.Refused, report.Book)
 		case b.VoidTotal == b.Prize:
 			s.giveBack(b)
 		}
 	}
 	return reply
-}
-
-// noteBackup allows for books that are bought while the backup is read.
-func (s *state) noteBackup() { s.lineage.BackedUpDraws = s.round + 2*s.rules.BookRounds }
-
-// addVoids logs only those that a restore could undo. A book that no backup has is lost whole, and all voids would be most of the log.
-func (s *state) addVoids(b *book, more []*pb.Slice) bool {
-	const perLine = 256
-	before := b.VoidTotal
-	taken := b.addVoids(more)
-	if b.VoidTotal > before && b.Draw <= s.lineage.BackedUpDraws {
-		for some := range slices.Chunk(more, perLine) {
-			s.log(&pb.Change{Change: &pb.Change_VoidTickets{VoidTickets: &pb.ReportRequest_Voids{Book: b.Id, Slices: some}}})
-		}
-	}
-	return taken
 }
 
 // addVoids takes all of the slices or none.

@@ -80,8 +80,7 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 	w.Bond += more
 	w.Rate, w.Standing = uint32(rate), pb.Worker_STANDING_ACTIVE
 	s.feed.touch(w.Worker)
-	joined := &pb.Worker{Key: w.Key, Operator: w.Operator, Rate: w.Rate, Bond: w.Bond, Salt: w.Salt}
-	s.log(&pb.Change{Change: &pb.Change_JoinWorker{JoinWorker: joined}})
+	s.countChange(inLogs5)
 	return nil
 }
 
@@ -114,6 +113,6 @@ func (s *state) retire(w *worker) error {
 			return nil
 		}
 	}
-	s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
+	s.countRetirement(w)
 	return nil
 }

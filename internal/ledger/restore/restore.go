@@ -219,7 +219,8 @@ func (o *Outcome) sort(l *ledger, found *moneyv1.Replay, d *moneyv1.Decision) {
 
 // finish applies the restore itself, which begins a new branch of the ledger's history.
 func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
-	cmd := &moneyv1.Command{Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli(), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}}
+	cmd := &moneyv1.Command{Version: l.money.ActiveVersion(), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
+	cmd.Change = &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}
 	if err := l.money.Apply(money.Encode(cmd)).(money.Result).Err; err != nil {
 		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
 	}

@@ -1,0 +1,44 @@
+package money_test
+
+import (
+	"compress/gzip"
+	"encoding/binary"
+	"io"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Commit 0855db6f played seeds of work, restores and redos. The file is a row of records, each with its kind and length:
+// a snapshot to go on from, an entry, or the start of the hash of that build's snapshot after the entry.
+func TestReleasedRestoresAndRedosReplayToTheReleasedBytes(t *testing.T) {
+	file, err := os.Open("testdata/released-0855db6f-redos.gz")
+	require.NoError(t, err)
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	require.NoError(t, err)
+	records, err := io.ReadAll(unzipped)
+	require.NoError(t, err)
+	m, compared := money.New(), 0
+	for len(records) > 0 {
+		end := 5 + binary.BigEndian.Uint32(records[1:])
+		switch data := records[5:end]; records[0] {
+		case 's':
+			m = money.New()
+			require.NoError(t, m.Restore(data))
+		case 'e':
+			m.Apply(data)
+		default:
+			sum := proof.Sum(m.Snapshot())
+			require.Equal(t, data, sum[:len(data)], "after entry %d", compared)
+			compared++
+		}
+		records = records[end:]
+	}
+	require.Greater(t, compared, 1000)
+	t.Log(compared, "states")
+}
