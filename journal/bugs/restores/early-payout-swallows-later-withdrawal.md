@@ -1,5 +1,7 @@
 # A payout whose withdrawal was lost swallowed a later one
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's run of `TestARestoreLacksWhatAnEarlierReleaseWentOnWithout` with 1,500 seeds, at seed 1154. It was not shown on separate processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A lost ledger's fast clock makes a redo take a restore for undone (open)
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of [the rule for undone restores](undone-restore-voids-later-changes.md), and then shown with the money machine and real change logs. It was not shown on separate processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A full disk dropped lines of the change log
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of upgrades and restores, of which only the bug's name was kept. So this is the fault that reading found under that name.
 
 ## How it showed

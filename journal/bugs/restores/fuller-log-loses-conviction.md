@@ -1,5 +1,7 @@
 # A redo with a fuller log cannot bring back an overturned conviction
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's random test of restores with holed logs. It was not shown on separate processes. **Open.**
 
 ## How it showed

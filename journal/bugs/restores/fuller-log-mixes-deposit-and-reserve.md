@@ -1,5 +1,7 @@
 # A redo with a fuller log leaves deposit in the reserve
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores. **Open.**
 
 ## How it showed

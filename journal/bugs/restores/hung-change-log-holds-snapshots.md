@@ -1,5 +1,7 @@
 # A hung change log holds up the money group's snapshots (open)
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of [the fix for a hung change log](second-disk-stops-network.md), and then shown on real processes.
 
 ## How it showed

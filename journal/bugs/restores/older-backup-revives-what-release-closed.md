@@ -1,5 +1,7 @@
 # A second restore redid what the first release had closed
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores.
 
 ## How it showed

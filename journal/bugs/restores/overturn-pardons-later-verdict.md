@@ -1,5 +1,7 @@
 # A redone overturn also pardoned a later verdict
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run attempt to break the fixes of restores.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A redo that forgets nothing
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Model-run tests of restores found nine bugs with one cause. [The first design](../../decisions/ledger/restores.md) logged some requests, asked the restored ledger to grant them again, and kept no record of what it had done.
 This page has the design that replaced it. Each bug has its own page:
 [a bond](bond-paid-twice.md) and [a win](win-paid-twice.md) paid twice, [a second restore](second-restore-replays-old-changes.md), [a repeated redo](redo-repeat-deletes-channel.md),

@@ -1,5 +1,7 @@
 # A redo gave one customer's money to another of the same name
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of the restore, and shown in a unit test.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A second redo hid a short withdrawal
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A change log that was found late undid later changes
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of upgrades and restores, of which only the bug's name was kept. So this is the fault that reading found under that name.
 
 ## How it showed

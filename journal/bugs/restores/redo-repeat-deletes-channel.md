@@ -1,5 +1,7 @@
 # A repeated redo deleted a new channel
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A release went ahead after a redo that had failed
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of restores, and shown by a test.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # The guide to replacing a node threw its change log away
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of the guide.
 
 ## How it showed

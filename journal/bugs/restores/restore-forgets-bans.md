@@ -1,5 +1,7 @@
 # A restore let a convicted cheat back in
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model's reading of the journal, which admitted it.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A restore put back engines, caps and settings in silence
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of bonds and engines.
 
 ## How it showed

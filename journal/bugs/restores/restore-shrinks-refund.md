@@ -1,5 +1,7 @@
 # After a restore, a cheat's payers got no refund
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # After an upgrade was tried twice, no change was logged
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A redo made the changes of an upgrade that staff had gone back from
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of the operator's tools, on the change log that had just been rebuilt.
 
 ## How it showed

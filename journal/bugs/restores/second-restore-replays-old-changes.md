@@ -1,5 +1,7 @@
 # A second restore brought back changes from before the first
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores.
 
 ## How it showed

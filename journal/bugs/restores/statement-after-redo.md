@@ -1,5 +1,7 @@
 # After a redo, an operator's statement calls its prizes luck
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of the operator's tools.
 
 ## How it showed

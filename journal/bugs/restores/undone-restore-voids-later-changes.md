@@ -1,5 +1,7 @@
 # After a restore was undone, a redo passed over all that followed
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test that tried to break [an earlier fix](older-backup-revives-what-release-closed.md), which had caused it.
 
 ## How it showed

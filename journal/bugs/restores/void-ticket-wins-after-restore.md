@@ -1,5 +1,7 @@
 # A ticket that had been voided could win after a restore
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 A lead from a model-run test of restores, by reading.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # One wrong clock at a restore made a later restore drop changes
 
+Replaced by [restore-by-replay](../../decisions/ledger/restore-by-replay.md).
+
 Found by a model-run test of restores. The lost changes and the false problem are fixed. **Broadcast numbers still go back, and a pause with no redo can still be dropped.**
 
 ## How it showed

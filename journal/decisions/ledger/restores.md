@@ -1,5 +1,7 @@
 # A restore must not pay twice
 
+Replaced by [restore-by-replay](restore-by-replay.md).
+
 This is the first design. [Its successor](../../bugs/restores/redo-forgets.md) logs prizes, bonds and convictions too, and keeps a shortfall as a debt.
 
 ## The problem
