@@ -37,7 +37,7 @@ func TestConsoleExplainsEachTroubleOnAPhoneAndByKeyboard(t *testing.T) {
 	p.shows("#alert", "The account stingy has a rate cap below every worker's rate")
 	p.shows("#alert", "No referee is connected to any gateway. A cheat cannot be convicted")
 	p.shows("#alert", "The ledger is one failure from stopping: ledger-3 is not serving")
-	p.shows("#state", "^Degraded$")
+	p.shows("#state", "^At risk$") // The accounts' troubles are not the network's.
 	p.shows("#rows", "slow demo uplink stalls")
 	require.Equal(t, "360", p.eval(width))
 

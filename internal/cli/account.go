@@ -18,6 +18,7 @@ type accountCommands struct {
 	Cap      accountCap      `cmd:"" help:"Set the highest rate that an account pays."`
 	Limit    accountLimit    `cmd:"" help:"Set or lift the limits of the channels that its owner creates from now on. Needs the admin key."`
 	Withdraw accountWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
+	SetOwner accountSetOwner `cmd:"" help:"Give an account another owner, as when its key is lost. Needs the admin key."`
 	List     accountList     `cmd:"" help:"List accounts. Needs the admin key."`
 	Suspend  accountSuspend  `cmd:"" help:"End its channels' broadcasts, and refuse new ones. Needs the admin key."`
 	Resume   accountResume   `cmd:"" help:"Lift a suspension. Needs the admin key."`
@@ -35,6 +36,7 @@ func (r accountResult) Print(w io.Writer) {
 		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Repaid", r.Repaid, "Owed", describeOwed(r.Owed, r.Unapproved),
 		"Denied", unlessZero(r.Denied), "Advanced", unlessZero(r.Advanced), "Trusted", unlessZero(r.Trusted),
 		"Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
+	printFormerOwners(w, r.FormerOwners)
 }
 
 func describeLimits(l manage.AccountLimits) string {

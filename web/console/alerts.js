@@ -2,7 +2,7 @@
 import { html } from "./dom.js";
 
 /** @type {Record<State, string>} */
-export const tones = { down: "bad", degraded: "bad", "at risk": "gold", healthy: "good" };
+export const tones = { down: "bad", degraded: "bad", "at risk": "gold", healthy: "good", customer: "blue" };
 
 /** Sets what is between backquotes as code. @param {string} text */
 const prose = (text) => text.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));

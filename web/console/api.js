@@ -4,7 +4,7 @@
  *   wait_ms: Percentiles | null}} Figures
  * @typedef {{position: number, age_ms: number, late_ms: number, wait_ms: number, kbps: number, gap: boolean}} Segment
  * @typedef {Partial<Figures> & {age: number, gaps_in_playlists?: number | null, segment?: Segment}} Point
- * @typedef {"down" | "degraded" | "at risk" | "healthy"} State
+ * @typedef {"down" | "degraded" | "at risk" | "healthy" | "customer"} State
  * @typedef {{state: State, what: string, effect: string, action: string, table?: string}} Alert
  * @typedef {{codecs: string, width: number, height: number, frame_rate: number, kbps: number, level: string,
  *   segments: number, gaps: number, median_wait_ms: number | null, longest_wait_ms: number | null,

@@ -12,7 +12,7 @@ import { decimal, duration, unknown, wait, whole } from "./format.js";
 /** @type {(tone: string, text: string) => Element} */
 const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
 
-/** A long name is cut short, so that it cannot push the state off the screen. @type {(to: Record<string, string>, text: string) => Element} */
+/** A long name wraps, so that it cannot push the state off the screen. @type {(to: Record<string, string>, text: string) => Element} */
 const anchor = (to, text) => html("a", { class: "name", title: text, href: `#${new URLSearchParams(to)}` }, text);
 
 /** Leads to a table's rows that have this name in that column. @type {(table: string, column: string, name: string, text?: string) => Element} */
@@ -84,6 +84,7 @@ function trouble(r) {
 function lasts(r, o) {
   // Without the ledger a balance is old, and without a gateway nothing is spent.
   if (o.trouble || (!o.reporting && !r.dry)) return pill("dim", "unknown");
+  if (r.unfunded) return pill("dim", "not funded");
   if (r.dry) return pill("bad", "run dry");
   if (r.lasts_seconds === null && r.unmeasured_channels) return pill("dim", "unknown");
   if (r.lasts_seconds === null) return html("span", { class: "dim" }, "not spending");
@@ -136,7 +137,7 @@ const gatewayFigures = [
 export const tables = {
   channels: {
     title: "Channels",
-    search: "channel or account",
+    search: "channel, account or trouble",
     columns: [
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
       { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },

@@ -2821,6 +2821,7 @@ type InspectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Books         bool                   `protobuf:"varint,1,opt,name=books,proto3" json:"books,omitempty"`
 	Channels      bool                   `protobuf:"varint,2,opt,name=channels,proto3" json:"channels,omitempty"`
+	GatewaysHeard bool                   `protobuf:"varint,70,opt,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2869,6 +2870,13 @@ func (x *InspectRequest) GetChannels() bool {
 	return false
 }
 
+func (x *InspectRequest) GetGatewaysHeard() bool {
+	if x != nil {
+		return x.GatewaysHeard
+	}
+	return false
+}
+
 type InspectResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Rules       *Rules                 `protobuf:"bytes,1,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -2892,9 +2900,11 @@ type InspectResponse struct {
 	// The ledger was restored, and the admin has not released withdrawals since.
 	WithdrawalsHeld bool `protobuf:"varint,15,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
 	// When round was drawn.
-	RoundUnixMs   int64     `protobuf:"varint,16,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
-	Fund          *Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
-	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	RoundUnixMs int64     `protobuf:"varint,16,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
+	Fund        *Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	Revoked     []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// The round in which each of the gateways last reported, by name, if that was asked for.
+	GatewaysHeard map[string]uint64 `protobuf:"bytes,70,rep,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3051,6 +3061,13 @@ func (x *InspectResponse) GetFund() *Fund {
 func (x *InspectResponse) GetRevoked() []*Holder {
 	if x != nil {
 		return x.Revoked
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetGatewaysHeard() map[string]uint64 {
+	if x != nil {
+		return x.GatewaysHeard
 	}
 	return nil
 }
@@ -4326,8 +4343,10 @@ type GetNodeResponse struct {
 	// It has the log, and still fetches its peers' disputes or the evidence of convictions, which are outside that.
 	CopyingDisputes bool                     `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
 	Archive         *GetNodeResponse_Archive `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It has started, and has yet to hear from its peers what its disk may have lost.
+	Recovering    bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -4421,6 +4440,13 @@ func (x *GetNodeResponse) GetArchive() *GetNodeResponse_Archive {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *GetNodeResponse) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 type GetVersionsRequest struct {
@@ -4959,7 +4985,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4971,7 +4997,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5054,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5040,7 +5066,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5144,7 +5170,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5156,7 +5182,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5241,7 +5267,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5279,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5301,7 +5327,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5339,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5356,7 +5382,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5368,7 +5394,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5442,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5454,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5469,7 +5495,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5481,7 +5507,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5522,7 +5548,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5560,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5579,7 +5605,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5591,7 +5617,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5656,7 +5682,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5668,7 +5694,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5717,7 +5743,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5729,7 +5755,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6027,10 +6053,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\"E\n" +
 	"\x0eReportResponse\x12\x19\n" +
 	"\btoo_late\x18\x01 \x03(\fR\atooLate\x12\x18\n" +
-	"\arefused\x18\x02 \x03(\fR\arefused\"B\n" +
+	"\arefused\x18\x02 \x03(\fR\arefused\"i\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
-	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xf8\x05\n" +
+	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\x91\a\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -6050,7 +6077,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10withdrawals_held\x18\x0f \x01(\bR\x0fwithdrawalsHeld\x12\"\n" +
 	"\rround_unix_ms\x18\x10 \x01(\x03R\vroundUnixMs\x12$\n" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x12,\n" +
-	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"g\n" +
+	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12U\n" +
+	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x1a@\n" +
+	"\x12GatewaysHeardEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
 	"\x14ApproveEngineRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
@@ -6185,7 +6216,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x19ReleaseWithdrawalsRequest\x12$\n" +
 	"\x0eonly_if_redone\x18\x01 \x01(\bR\fonlyIfRedone\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
-	"\x0eGetNodeRequest\"\xf9\x04\n" +
+	"\x0eGetNodeRequest\"\x99\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -6195,7 +6226,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
 	"\tdisk_hung\x18\a \x01(\bR\bdiskHung\x12)\n" +
 	"\x10copying_disputes\x18\b \x01(\bR\x0fcopyingDisputes\x12=\n" +
-	"\aarchive\x18\x14 \x01(\v2#.tombola.v1.GetNodeResponse.ArchiveR\aarchive\x1a\x8b\x01\n" +
+	"\aarchive\x18\x14 \x01(\v2#.tombola.v1.GetNodeResponse.ArchiveR\aarchive\x12\x1e\n" +
+	"\n" +
+	"recovering\x18F \x01(\bR\n" +
+	"recovering\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -6278,7 +6312,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6348,83 +6382,84 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReportRequest_Voids)(nil),        // 65: tombola.v1.ReportRequest.Voids
 	(*ReportRequest_Passed)(nil),       // 66: tombola.v1.ReportRequest.Passed
 	(*ReportRequest_WorkerTally)(nil),  // 67: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 68: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 69: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 70: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 71: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 72: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 73: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 74: tombola.v1.Change.Lives
-	nil,                                // 75: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 76: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 77: tombola.v1.RedoResponse.Refusal
-	nil,                                // 78: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 79: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 80: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 81: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 82: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 83: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 84: tombola.v1.Account
-	(*Profile)(nil),                    // 85: tombola.v1.Profile
-	(*Channel)(nil),                    // 86: tombola.v1.Channel
-	(*Gateway)(nil),                    // 87: tombola.v1.Gateway
-	(*Operator)(nil),                   // 88: tombola.v1.Operator
-	(*Worker)(nil),                     // 89: tombola.v1.Worker
-	(*Engine)(nil),                     // 90: tombola.v1.Engine
-	(*Rules)(nil),                      // 91: tombola.v1.Rules
-	(*Conviction)(nil),                 // 92: tombola.v1.Conviction
-	(*Day)(nil),                        // 93: tombola.v1.Day
-	(*Draw)(nil),                       // 94: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 95: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 96: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 97: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 98: tombola.v1.Book
-	(*Fund)(nil),                       // 99: tombola.v1.Fund
-	(*Slice)(nil),                      // 100: tombola.v1.Slice
-	(*Tally)(nil),                      // 101: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 102: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 103: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 104: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 105: tombola.v1.Evidence
-	(*GetFundResponse)(nil),            // 106: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 107: tombola.v1.Payment
+	nil,                                // 68: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 69: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 70: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 71: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 72: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 73: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 74: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 75: tombola.v1.Change.Lives
+	nil,                                // 76: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 77: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 78: tombola.v1.RedoResponse.Refusal
+	nil,                                // 79: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 80: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 81: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 82: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 83: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 84: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 85: tombola.v1.Account
+	(*Profile)(nil),                    // 86: tombola.v1.Profile
+	(*Channel)(nil),                    // 87: tombola.v1.Channel
+	(*Gateway)(nil),                    // 88: tombola.v1.Gateway
+	(*Operator)(nil),                   // 89: tombola.v1.Operator
+	(*Worker)(nil),                     // 90: tombola.v1.Worker
+	(*Engine)(nil),                     // 91: tombola.v1.Engine
+	(*Rules)(nil),                      // 92: tombola.v1.Rules
+	(*Conviction)(nil),                 // 93: tombola.v1.Conviction
+	(*Day)(nil),                        // 94: tombola.v1.Day
+	(*Draw)(nil),                       // 95: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 96: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 97: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 98: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 99: tombola.v1.Book
+	(*Fund)(nil),                       // 100: tombola.v1.Fund
+	(*Slice)(nil),                      // 101: tombola.v1.Slice
+	(*Tally)(nil),                      // 102: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 103: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 104: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 105: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 106: tombola.v1.Evidence
+	(*GetFundResponse)(nil),            // 107: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 108: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	83,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	84,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	85,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	83,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	85,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	83,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	86,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	87,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	84,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	85,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	86,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	84,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	86,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	84,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	87,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	88,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
 	62,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
 	62,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	88,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	89,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	90,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	91,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	92,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	93,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	89,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	90,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	91,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	92,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	93,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	94,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	91,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	94,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	89,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	87,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	90,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	95,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	91,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	94,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	84,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	86,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	89,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	87,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	90,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	96,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	97,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	92,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	92,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	95,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	90,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	88,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	91,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	96,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	92,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	95,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	85,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	87,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	90,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	88,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	91,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	97,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	98,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	93,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
 	63,  // 35: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
 	64,  // 36: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	35,  // 37: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
@@ -6433,155 +6468,156 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	65,  // 40: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
 	66,  // 41: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
 	67,  // 42: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	91,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	84,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	88,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	89,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	87,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	92,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	86,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	98,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	94,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	90,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	99,  // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	96,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	44,  // 55: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 56: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 57: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 58: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 59: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 60: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 61: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	68,  // 62: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	96,  // 63: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 64: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 65: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 66: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	69,  // 67: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	70,  // 68: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	71,  // 69: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	89,  // 70: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	72,  // 71: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	92,  // 72: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	74,  // 73: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	65,  // 74: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	73,  // 75: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	76,  // 76: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	50,  // 77: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	50,  // 78: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	77,  // 79: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	51,  // 80: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	78,  // 81: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	79,  // 82: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	50,  // 83: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	80,  // 84: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	96,  // 85: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	81,  // 86: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	82,  // 87: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	100, // 88: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	101, // 89: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	84,  // 90: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	86,  // 91: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	90,  // 92: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	98,  // 93: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	35,  // 94: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	92,  // 95: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	75,  // 96: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	101, // 97: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	51,  // 98: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	54,  // 99: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 100: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 101: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 102: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 103: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 104: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 105: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 106: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 107: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	102, // 108: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	103, // 109: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	104, // 110: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 111: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 112: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 113: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 114: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 115: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 116: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 117: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 118: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 119: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 120: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 121: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 122: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 123: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	105, // 124: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	28,  // 125: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	29,  // 126: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	31,  // 127: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	33,  // 128: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	36,  // 129: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	38,  // 130: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	40,  // 131: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	42,  // 132: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	43,  // 133: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	96,  // 134: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 135: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	46,  // 136: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	44,  // 137: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	47,  // 138: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	59,  // 139: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	60,  // 140: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	48,  // 141: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	52,  // 142: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 143: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	84,  // 144: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	84,  // 145: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	84,  // 146: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	84,  // 147: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	84,  // 148: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	84,  // 149: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 150: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	106, // 151: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	99,  // 152: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	84,  // 153: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	86,  // 154: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	86,  // 155: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 156: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	88,  // 157: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	88,  // 158: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 159: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	88,  // 160: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	89,  // 161: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	89,  // 162: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 163: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	107, // 164: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	92,  // 165: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	92,  // 166: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 167: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	105, // 168: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 169: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 170: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 171: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 172: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 173: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 174: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	90,  // 175: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	90,  // 176: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	96,  // 177: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 178: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 179: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 180: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 181: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	61,  // 182: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	61,  // 183: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	49,  // 184: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	53,  // 185: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 186: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	144, // [144:187] is the sub-list for method output_type
-	101, // [101:144] is the sub-list for method input_type
-	101, // [101:101] is the sub-list for extension type_name
-	101, // [101:101] is the sub-list for extension extendee
-	0,   // [0:101] is the sub-list for field type_name
+	92,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	85,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	89,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	90,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	88,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	93,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	87,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	99,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	95,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	91,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	100, // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	97,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	68,  // 55: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	44,  // 56: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 57: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 58: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 59: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 60: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 61: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 62: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	69,  // 63: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	97,  // 64: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 65: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 66: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 67: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	70,  // 68: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	71,  // 69: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	72,  // 70: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	90,  // 71: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	73,  // 72: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	93,  // 73: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	75,  // 74: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	65,  // 75: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	74,  // 76: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	77,  // 77: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	50,  // 78: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	50,  // 79: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	78,  // 80: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	51,  // 81: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	79,  // 82: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	80,  // 83: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	50,  // 84: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	81,  // 85: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	97,  // 86: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	82,  // 87: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	83,  // 88: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	101, // 89: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	102, // 90: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	85,  // 91: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	87,  // 92: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	91,  // 93: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	99,  // 94: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	35,  // 95: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	93,  // 96: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	76,  // 97: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	102, // 98: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	51,  // 99: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	54,  // 100: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 101: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 102: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 103: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 104: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 105: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 106: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 107: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 108: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	103, // 109: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	104, // 110: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	105, // 111: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 112: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 113: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 114: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 115: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 116: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 117: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 118: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 119: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 120: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 121: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 122: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 123: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 124: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	106, // 125: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	28,  // 126: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	29,  // 127: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	31,  // 128: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	33,  // 129: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	36,  // 130: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	38,  // 131: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	40,  // 132: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	42,  // 133: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	43,  // 134: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	97,  // 135: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 136: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	46,  // 137: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	44,  // 138: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	47,  // 139: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	59,  // 140: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	60,  // 141: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	48,  // 142: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	52,  // 143: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 144: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	85,  // 145: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	85,  // 146: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	85,  // 147: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	85,  // 148: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	85,  // 149: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	85,  // 150: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 151: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	107, // 152: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	100, // 153: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	85,  // 154: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	87,  // 155: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	87,  // 156: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 157: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	89,  // 158: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	89,  // 159: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 160: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	89,  // 161: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	90,  // 162: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	90,  // 163: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 164: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	108, // 165: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	93,  // 166: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	93,  // 167: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 168: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	106, // 169: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 170: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 171: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 172: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 173: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 174: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 175: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	91,  // 176: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	91,  // 177: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	97,  // 178: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 179: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 180: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 181: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 182: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	61,  // 183: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	61,  // 184: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	49,  // 185: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	53,  // 186: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 187: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	145, // [145:188] is the sub-list for method output_type
+	102, // [102:145] is the sub-list for method input_type
+	102, // [102:102] is the sub-list for extension type_name
+	102, // [102:102] is the sub-list for extension extendee
+	0,   // [0:102] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6620,7 +6656,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[69].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6631,7 +6667,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   83,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,8 +14,9 @@ var tables = map[string]table{
 	"channels": list[status.Channel]{
 		rows: func(s *status.Summary) []status.Channel { return s.Channels },
 		names: names[status.Channel]{
-			"name":    func(r status.Channel) string { return r.Name },
-			"account": func(r status.Channel) string { return r.Account },
+			"condition": func(r status.Channel) string { return r.Condition },
+			"name":      func(r status.Channel) string { return r.Name },
+			"account":   func(r status.Channel) string { return r.Account },
 		},
 		troubled: func(r status.Channel) bool { return r.Condition != "" },
 		columns: columns[status.Channel]{
@@ -72,11 +73,12 @@ var tables = map[string]table{
 			"key":      func(r status.Worker) string { return r.Key.String() },
 			"operator": func(r status.Worker) string { return r.Operator },
 			"standing": func(r status.Worker) string { return r.Standing },
+			"state":    status.Worker.State,
 			"engine":   func(r status.Worker) string { return r.Engine },
 		},
 		columns: columns[status.Worker]{
 			"operator":       by(func(r status.Worker) string { return r.Operator }),
-			"standing":       by(func(r status.Worker) string { return r.Standing }),
+			"standing":       by(status.Worker.State),
 			"gateways":       by(func(r status.Worker) int { return r.Gateways }),
 			"probation_jobs": by(func(r status.Worker) uint32 { return r.Probation }),
 			"rate":           by(func(r status.Worker) uint32 { return r.Rate }),

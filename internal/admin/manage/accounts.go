@@ -3,6 +3,7 @@ package manage
 import (
 	"context"
 	"encoding/hex"
+	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
@@ -30,6 +31,16 @@ type Account struct {
 	Debt       uint64        `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
 	Frozen     uint64        `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
 	Limits     AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
+
+	FormerOwners []FormerOwner `json:"former_owners,omitempty" doc:"The keys that staff have replaced, the oldest first."`
+}
+
+// A FormerOwner is the record of one change of an account's owner.
+type FormerOwner struct {
+	Key        string    `json:"key"`
+	Replaced   time.Time `json:"replaced"`
+	ReplacedBy string    `json:"replaced_by" doc:"The admin's public key."`
+	Reason     string    `json:"reason"`
 }
 
 // AccountLimits are the most that an owner may give a new channel. A cap of 0 is none.
@@ -55,6 +66,10 @@ func describeAccount(a *pb.Account) Account {
 		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt, Frozen: a.Frozen,
 		Repaid: a.Repaid, Owed: a.Owed, Unapproved: a.Unapproved, Denied: a.Denied, Trusted: a.Trusted, Advanced: a.Advanced,
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
+	}
+	for _, o := range a.FormerOwners {
+		replaced := time.UnixMilli(o.ReplacedUnixMs).UTC().Truncate(time.Second)
+		r.FormerOwners = append(r.FormerOwners, FormerOwner{hex.EncodeToString(o.Key), replaced, hex.EncodeToString(o.ReplacedBy), o.Reason})
 	}
 	if a.Deleted {
 		r.State = "deleted"

@@ -20,12 +20,14 @@ const (
 	// AtRisk means that none is, but that a safeguard is missing.
 	AtRisk  State = "at risk"
 	Healthy State = "healthy"
+	// Customer marks an alert about an account's own money. It is never the network's state.
+	Customer State = "customer"
 )
 
 // In a large fleet some worker is always away, so an alert needs one in missingShare of them.
 const missingShare = 20
 
-var worstFirst = []State{Down, Degraded, AtRisk}
+var worstFirst = []State{Down, Degraded, AtRisk, Customer}
 
 // An Alert is a trouble in three sentences: what is wrong, its effect, and what to do.
 type Alert struct {
@@ -56,7 +58,7 @@ func (s *Summary) diagnose(ledger error) {
 	slices.SortStableFunc(s.Alerts, func(a, b Alert) int {
 		return cmp.Compare(slices.Index(worstFirst, a.State), slices.Index(worstFirst, b.State))
 	})
-	if len(s.Alerts) > 0 {
+	if len(s.Alerts) > 0 && s.Alerts[0].State != Customer {
 		s.State = s.Alerts[0].State
 	}
 }
@@ -68,12 +70,16 @@ func (s *Summary) alert(state State, table, what, effect, action string) {
 func (s *Summary) diagnoseLedger(err error) {
 	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
 	dead := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
+	restarted := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == recovering })
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
 	switch spare := all - len(lost) - quorum; {
 	case err != nil && spare >= 0:
 		s.alert(Degraded, "ledger", fmt.Sprintf("The ledger's nodes are up, but it could not be read: %v.", err),
 			"What is shown of channels and accounts is old.", "If this lasts, check the admin key and the nodes' logs.")
+	case err != nil && all-len(dead) >= quorum && len(dead) > 0 && len(restarted) > 0:
+		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer, and needs %s: %s restarted, and cannot serve until more of the other nodes have said what it may have lost.",
+			list(dead), are(restarted, "has", "have")), "No segment is listed and no channel plays.", "Start or reconnect "+list(dead)+".")
 	case err != nil:
 		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes can be reached, and it needs %d that reach each other.", all-len(dead), all, quorum),
 			"No segment is listed and no channel plays.", either(len(dead) > 0, "Start or reconnect "+list(dead)+".", "Check the links between its nodes, and their logs."))
@@ -153,20 +159,22 @@ func (s *Summary) diagnoseAccounts() {
 	accounts := func(is func(Account) bool) []string {
 		return namesOf(s.Accounts, func(a Account) (string, bool) { return a.Name, is(a) })
 	}
+	const stopped, fund = "Segments are refused, so viewers get nothing new.", "Add to the deposit with `tombola account fund`."
 	if dry := accounts(func(a Account) bool { return a.Dry && a.refused }); len(dry) > 0 {
-		s.alert(Degraded, "accounts", accountsThat(dry, "has", "have")+" run dry.", "Segments are refused, so viewers get nothing new.",
-			"Add to the deposit with `tombola account fund`.")
+		s.alert(Customer, "accounts", accountsThat(dry, "has", "have")+" run dry.", stopped, fund)
+	}
+	if unfunded := accounts(func(a Account) bool { return a.Unfunded && a.refused }); len(unfunded) > 0 {
+		s.alert(Customer, "accounts", accountsThat(unfunded, "has", "have")+" never been funded.", stopped, fund)
 	}
 	if capped := accounts(func(a Account) bool { return a.PricedOut && a.Live > 0 }); len(capped) > 0 {
-		s.alert(Degraded, "accounts", accountsThat(capped, "has", "have")+" a rate cap below every worker's rate.", "No worker takes the jobs, so segments become gaps.",
+		s.alert(Customer, "accounts", accountsThat(capped, "has", "have")+" a rate cap below every worker's rate.", "No worker takes the jobs, so segments become gaps.",
 			fmt.Sprintf("Raise it to %d or more with `tombola account cap`.", s.lowestRate()))
 	}
 	low := accounts(func(a Account) bool {
 		return a.LastsSeconds != nil && *a.LastsSeconds < uint64(time.Hour.Seconds()) && (!a.Dry || !a.refused)
 	})
 	if len(low) > 0 {
-		s.alert(AtRisk, "accounts", accountsThat(low, "runs", "run")+" dry within an hour.", "Channels stop when the money runs out.",
-			"Add to the deposit with `tombola account fund`.")
+		s.alert(Customer, "accounts", accountsThat(low, "runs", "run")+" dry within an hour.", "Channels stop when the money runs out.", fund)
 	}
 }
 

@@ -26,7 +26,7 @@ func healthy() *answers {
 	worker := proof.Key{1}
 	a := &answers{
 		state: &tombolav1.InspectResponse{
-			Accounts:  []*tombolav1.Account{{Name: "a", RateCap: 200, Deposit: 1e9}, {Name: "z", RateCap: 200, Deposit: 1e9}},
+			Accounts:  []*tombolav1.Account{{Name: "a", RateCap: 200, Deposit: 1e9, Funded: 1e9}, {Name: "z", RateCap: 200, Deposit: 1e9, Funded: 1e9}},
 			Channels:  []*tombolav1.Channel{{Name: "news", Account: "z"}, {Name: "gone", Account: "a", Deleted: true}},
 			Operators: []*tombolav1.Operator{{Name: "o"}},
 			Workers:   []*tombolav1.Worker{{Key: worker[:], Operator: "o", Standing: tombolav1.Worker_STANDING_ACTIVE, Rate: 100}},
@@ -164,10 +164,10 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) { clear(a.reports) }, Down, "No gateway is serving.", ""},
 		{func(a *answers) { a.reports["g0"].Workers = 0 }, AtRisk, "No worker is connected to g0.", ""},
 		{func(a *answers) { a.reports["g0"].Referees = 0 }, AtRisk, "No referee is connected to g0.", ""},
-		{func(a *answers) { a.state.Accounts[1].RateCap = 99 }, Degraded, "The account z has a rate cap below", pricedOut},
+		{func(a *answers) { a.state.Accounts[1].RateCap = 99 }, Customer, "The account z has a rate cap below", pricedOut},
 		{func(a *answers) {
 			a.state.Accounts[1].Deposit, a.reports["g0"].Feeds = 50_000, map[string]vitals.Pulse{"news": {Price: 500, Ms: 2000}}
-		}, AtRisk, "The account z runs dry within an hour.", ""},
+		}, Customer, "The account z runs dry within an hour.", ""},
 		{func(a *answers) { a.state.Accounts[1].Deposit = 50_000 }, Healthy, "", ""},
 		{func(a *answers) {
 			a.state.Accounts[1].Deposit, a.playlist.Live = 15_000, false
@@ -195,16 +195,21 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) {
 			a.state.Accounts[1].Deposit = 0
 			a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: "no-funds"}}
-		}, Degraded, "The account z has run dry.", noFunds},
+		}, Customer, "The account z has run dry.", noFunds},
 	} {
 		a := healthy()
 		c.cause(a)
 		s := a.summary()
-		require.Equal(t, c.state, s.State, "%v", s.Alerts)
+		if c.state == Customer {
+			require.Equal(t, Healthy, s.State, "%v", s.Alerts)
+		} else {
+			require.Equal(t, c.state, s.State, "%v", s.Alerts)
+		}
 		require.Len(t, s.Channels, 1)
 		require.Equal(t, c.condition, s.Channels[0].Condition)
 		if c.state != Healthy {
 			require.Len(t, s.Alerts, 1)
+			require.Equal(t, c.state, s.Alerts[0].State)
 			require.Contains(t, s.Alerts[0].What, c.what)
 		}
 	}
@@ -235,7 +240,7 @@ func TestStaffSeeWhichWorkersGetNoJobs(t *testing.T) {
 	a.reports["g1"].Engines, a.reports["g2"].Engines = r.Engines, r.Engines
 	s := a.summary()
 	require.Equal(t, []Engine{{"old", false, 1, 2, []string{"o"}}, {"new", false, 0, 1, []string{"o"}}, {"gone", true, 0, 0, []string{}}}, s.Engines)
-	require.Equal(t, []string{"", noReferee, aboveEveryCap}, []string{s.Workers[0].IdleCause, s.Workers[1].IdleCause, s.Workers[2].IdleCause})
+	require.Equal(t, []string{noReferee, aboveEveryCap, ""}, []string{s.Workers[0].IdleCause, s.Workers[1].IdleCause, s.Workers[2].IdleCause})
 	require.Len(t, s.Alerts, 1)
 	require.Equal(t, "No referee runs the engine new, which has one worker of o.", s.Alerts[0].What)
 }

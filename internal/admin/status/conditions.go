@@ -46,12 +46,12 @@ func (s *Summary) assess() {
 	}
 	s.addSpending(accounts)
 	for _, a := range accounts {
-		a.PricedOut, a.Dry = a.RateCap < lowest, a.funds() < 2*a.needs
+		a.PricedOut, a.Dry = a.RateCap < lowest, !a.Unfunded && a.funds() < 2*a.needs
 	}
 	for _, c := range s.Channels {
 		if a, t := accounts[c.Account], c.Trouble; a != nil && t != nil && t.Kind == "no-funds" {
 			// Books that lose come back to a deposit, so one that has run dry is seldom at 0. An old refusal may have been put right.
-			a.refused, a.Dry = true, a.Dry || t.AgeMs < currentMs && float64(a.Deposit) < 60*a.needs
+			a.refused, a.Dry = true, a.Dry || !a.Unfunded && t.AgeMs < currentMs && float64(a.Deposit) < 60*a.needs
 		}
 	}
 	failed := slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return !g.Answered && !g.Absent })
@@ -64,7 +64,7 @@ func (s *Summary) assess() {
 	})
 	lasts := func(a Account) uint64 { return *cmp.Or(a.LastsSeconds, new(uint64(math.MaxUint64))) }
 	slices.SortFunc(s.Accounts, func(a, b Account) int {
-		return cmp.Or(trueFirst(a.Dry, b.Dry), trueFirst(a.Dry && a.refused, b.Dry && b.refused), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(trueFirst(a.cannotPay() && a.refused, b.cannotPay() && b.refused), trueFirst(a.Dry, b.Dry), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
 	})
 }
 
@@ -92,13 +92,14 @@ func (c *Channel) troubled() bool {
 // condition names the cause where it is known, and otherwise the symptom.
 func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 	kind := ""
-	if c.troubled() {
+	// A refusal for lack of funds is over as soon as the account has some.
+	if c.troubled() && (c.Trouble.Kind != "no-funds" || a.cannotPay()) {
 		kind = c.Trouble.Kind
 	}
 	switch {
-	case kind == "no-funds" || c.Silent && a.Dry && a.refused:
+	case kind == "no-funds" || (c.Silent || kind == "gap") && a.cannotPay() && a.refused:
 		return noFunds
-	case c.Live && a.PricedOut:
+	case a.PricedOut && (c.Live || kind == "gap" || kind == "no-workers"):
 		return pricedOut
 	case c.Live && (kind == "paused" || c.pulse.PausedMs > 0 && (kind == "gap" || !c.pulse.Resumed && (c.Silent || c.Gaps > 0))):
 		return paused
@@ -108,10 +109,10 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 		return notServed
 	case kind != "" && kind != "gap" && kind != "damage" && kind != "broke-off" && kind != "paused":
 		return refused
+	case c.stranded && (!c.Live || c.Silent || c.Gaps > 0):
+		return stranded
 	case !c.Live:
 		return ""
-	case c.stranded && (c.Silent || c.Gaps > 0):
-		return stranded
 	case c.Silent:
 		return noVideo
 	case c.StallMs > 0:
@@ -148,8 +149,8 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 	if c.Suspended {
 		add("It is suspended, or its account is.", "No encoder is let in.", "Resume it if that is a mistake.")
 	}
-	if account.Dry || c.Condition == noFunds {
-		add(fmt.Sprintf("Its account, %s, has run dry.", c.Account), "Segments are refused, so viewers get nothing new.", "Add to the deposit with `tombola account fund`.")
+	if account.cannotPay() {
+		add(fmt.Sprintf("Its account, %s, has %s.", c.Account, either(account.Dry, "run dry", "never been funded")), "Segments are refused, so viewers get nothing new.", "Add to the deposit with `tombola account fund`.")
 	}
 	if account.PricedOut {
 		add(fmt.Sprintf("Its account's rate cap is %d, and the cheapest worker asks %d.", account.RateCap, s.lowestRate()),
@@ -160,17 +161,17 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 		add(fmt.Sprintf("Its gateway, %s, was paused or had no CPU for %.0f s.", c.pausedAt, float64(c.pulse.PausedMs)/1000),
 			"Viewers have lost video.", "Check that gateway's machine. If the encoder gave up meanwhile, connect it again.")
 	}
-	if len(alerts) == 0 && c.stranded && quiet {
+	if len(alerts) == 0 && c.stranded && (quiet || !c.Live) {
 		add(fmt.Sprintf("The gateway that had its encoder has failed: %s not answering, or just restarted.", are(s.failedGateways(), "is", "are")),
 			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
 	}
-	if len(alerts) == 0 && c.troubled() && c.Trouble.Kind != "broke-off" {
+	if len(alerts) == 0 && c.troubled() && c.Trouble.Kind != "broke-off" && c.Trouble.Kind != "no-funds" {
 		add(sentence(c.Trouble.Cause), "Viewers see a stutter, a lower quality or nothing.", "")
 	}
 	if len(alerts) == 0 && quiet && (feed != nil || c.Silent || c.Condition == brokeOff) {
 		add("Its encoder has stopped sending.", "Viewers are waiting.", "Check the encoder and its uplink.")
 	}
-	if feed != nil && feed.StallMs > 0 && !down && !account.Dry {
+	if feed != nil && feed.StallMs > 0 && !down && !account.cannotPay() {
 		add(fmt.Sprintf("Its uplink stalls: in the last 30 s, video reached the gateway up to %.1f s late.", float64(feed.StallMs)/1000),
 			"Players stop until it comes.", fmt.Sprintf("Lower the encoder's bitrate from %d kbit/s, or use a steadier link.", feed.Kbps))
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const noAnswer = "no answer"
+// These are problems of nodes.
+const noAnswer, recovering = "no answer", "restarted, and waiting for its peers"
 
 // A Gateway is one that has ever started.
 type Gateway struct {
@@ -29,6 +30,9 @@ type Gateway struct {
 	Record *tombolav1.Gateway `json:"-"`
 	// Report is nil if it did not answer.
 	Report *vitals.Report `json:"-"`
+
+	// silentMs is how long ago it last reported to the ledger.
+	silentMs uint64
 }
 
 // A LedgerNode is a member of the ledger, as it describes itself.
@@ -68,6 +72,9 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 		if !g.Serving {
 			node.Problem = "recovering, or without a leader"
 		}
+	}
+	if answer.GetRecovering() {
+		node.Problem = recovering
 	}
 	if answer.GetDiskHung() {
 		node.Problem = "stuck on a disk that has hung"
@@ -113,6 +120,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		s.Operators[i].Connected = connected[s.Operators[i].Name]
 	}
 	s.addRunning(running)
+	s.sortWorkers()
 	s.findStranded()
 	s.recallCosts()
 	s.assess()
@@ -126,7 +134,7 @@ func (s *Summary) failedGateways() []string {
 	return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Report.Total.Seconds < playlist.Silence.Seconds() })
 }
 
-// findStranded marks the live channels whose last segments no gateway knows of, while one has failed.
+// findStranded marks the channels whose last segments no gateway knows of, while one has failed.
 func (s *Summary) findStranded() {
 	// A sender that breaks off leaves a gap that its gateway did not decide.
 	const undecided = 2
@@ -135,11 +143,27 @@ func (s *Summary) findStranded() {
 	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
+		if !c.Live {
+			c.stranded = s.endedWithAGateway(c)
+			continue
+		}
 		troubledWithin := func(ms int64) bool { return c.Trouble != nil && c.Trouble.AgeMs < ms }
 		// A gateway that still refuses it, or makes its gaps, has it, though the ledger decided its last positions alone.
 		moved := c.pulse.Next > 0 && c.pulse.Next+undecided < c.Next && (!troubledWithin(currentMs) || c.Trouble.Kind == "broke-off")
-		c.stranded = c.Live && c.Next > 0 && (moved || c.pulse.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
+		c.stranded = c.Next > 0 && (moved || c.pulse.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
 	}
+}
+
+// endedWithAGateway reports whether a broadcast that timed out fell silent together with a gateway that still does not answer.
+func (s *Summary) endedWithAGateway(c *Channel) bool {
+	if c.lostMs == 0 || c.Trouble != nil && c.Trouble.Kind == "broke-off" {
+		return false
+	}
+	// The two times are by different clocks, which may drift apart.
+	slackMs := uint64(playlist.OffAir.Milliseconds()) + s.roundMs + c.lostMs/50
+	return slices.ContainsFunc(s.Gateways, func(g Gateway) bool {
+		return !g.Answered && max(g.silentMs, c.lostMs)-min(g.silentMs, c.lostMs) <= slackMs
+	})
 }
 
 // addFeeds keeps each channel's newest trouble.

@@ -2,6 +2,9 @@
 package status
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -9,7 +12,7 @@ import (
 
 // A Summary describes a network. Each list starts with what most needs attention.
 type Summary struct {
-	// State is that of the worst alert.
+	// State is that of the worst alert, but for those about a customer.
 	State  State   `json:"state"`
 	Alerts []Alert `json:"alerts"`
 	// Unread says that the ledger has not answered, so only the states of its nodes are known.
@@ -28,6 +31,7 @@ type Summary struct {
 	Convictions []Conviction   `json:"convictions"`
 
 	withdrawalsHeld bool
+	roundMs         uint64
 	// costs has the last that was measured of each live channel's. It may be nil, or kept from one summary to the next.
 	costs map[string]vitals.Pulse
 }
@@ -71,6 +75,8 @@ type Channel struct {
 	pulse vitals.Pulse
 	// stranded says that its newest segments were at a gateway that has failed since.
 	stranded bool
+	// lostMs is how long it has been silent, if its broadcast timed out.
+	lostMs uint64
 	// pausedAt names the gateway whose pause is in pulse.
 	pausedAt string
 }
@@ -92,9 +98,11 @@ type Account struct {
 	Unmeasured int    `json:"unmeasured_channels"`
 	// LastsSeconds is how long the deposit and the unspent part of the escrow cover that. It is nil if that is 0.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
-	// Dry says that it has channels and cannot pay for them, whether or not they are live.
-	Dry     bool   `json:"dry"`
-	RateCap uint32 `json:"rate_cap"`
+	// Dry says that it has channels and can no longer pay for them, whether or not they are live.
+	Dry bool `json:"dry"`
+	// Unfunded says that it has never had money. It is not Dry then.
+	Unfunded bool   `json:"unfunded"`
+	RateCap  uint32 `json:"rate_cap"`
 	// PricedOut says that every worker asks more than RateCap.
 	PricedOut bool `json:"priced_out"`
 
@@ -107,6 +115,9 @@ type Account struct {
 	// refused says that a gateway has lately refused a segment of its for lack of funds.
 	refused bool
 }
+
+// cannotPay reports whether its channels are refused, or would be.
+func (a *Account) cannotPay() bool { return a.Dry || a.Unfunded }
 
 // An Operator is the sum of its workers. Active says that they are bonded, not that they run.
 // Bonded leaves out the bonds of convicts, which are Held.
@@ -140,6 +151,22 @@ type Worker struct {
 	IdleCause string `json:"idle_cause,omitempty"`
 	// BondHeld says that it is banned, and that the conviction can still be overturned.
 	BondHeld bool `json:"bond_held"`
+}
+
+// State is what its row shows, if gateways answer.
+func (w Worker) State() string {
+	switch {
+	case w.Standing != "active":
+		return w.Standing
+	case w.Gateways == 0:
+		return "not connected"
+	}
+	return cmp.Or(w.IdleCause, "connected")
+}
+
+// urgency is lowest for the workers that staff should look at first.
+func (w Worker) urgency() int {
+	return slices.Index([]bool{w.BondHeld, w.Standing == "active" && w.Gateways == 0, w.IdleCause != "", w.Standing == "banned", w.Standing == "active", true}, true)
 }
 
 // A Conviction is a ban, with the job on which the worker and the referee differed.

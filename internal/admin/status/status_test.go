@@ -66,7 +66,7 @@ func TestTroubleShowsOnOneScreenAmongThousands(t *testing.T) {
 	for i := range 6000 {
 		name := fmt.Sprint("ch-", i)
 		state.Channels = append(state.Channels, &tombolav1.Channel{Name: name, Account: name})
-		state.Accounts = append(state.Accounts, &tombolav1.Account{Name: name, RateCap: 200, Deposit: 1e9})
+		state.Accounts = append(state.Accounts, &tombolav1.Account{Name: name, Funded: 1e9, RateCap: 200, Deposit: 1e9})
 		playlists = append(playlists, playlist.Summary{Channel: name, Live: true, Next: 15, Ladder: proof.DefaultLadder()})
 	}
 	playlists[5555].Gaps = 3

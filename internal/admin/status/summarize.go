@@ -34,8 +34,12 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
 	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt, Fund: fundOf(state.Fund)}, Gateways: []Gateway{}, withdrawalsHeld: state.WithdrawalsHeld}
+	s.roundMs = uint64(state.Rules.GetRoundMs())
 	for _, g := range state.Gateways {
-		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
+		s.Gateways = append(s.Gateways, Gateway{
+			Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", ""),
+			silentMs: (state.Round - state.GatewaysHeard[g.Name]) * s.roundMs,
+		})
 	}
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
 	s.addOperators(state)
@@ -64,7 +68,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 		p := byName[c.Name]
 		s.Channels = append(s.Channels, Channel{
 			Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
-			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account], order: orderOf(c, p.Ladder),
+			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account], order: orderOf(c, p.Ladder), lostMs: p.LostMs,
 		})
 		if p.Live {
 			s.Totals.Live++
@@ -88,7 +92,7 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 		}
 		s.Accounts = append(s.Accounts, Account{
 			Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,
-			Repaid: a.Repaid, Owed: a.Owed, RateCap: a.RateCap, rate: rate,
+			Repaid: a.Repaid, Owed: a.Owed, RateCap: a.RateCap, Unfunded: a.Funded == 0, rate: rate,
 		})
 	}
 }
@@ -193,10 +197,14 @@ func (s *Summary) addOperators(state *tombolav1.InspectResponse) {
 			o.Retired++
 		}
 	}
-	slices.SortStableFunc(s.Workers, func(a, b Worker) int { return trueFirst(a.Standing == "banned", b.Standing == "banned") })
+	s.sortWorkers()
 	slices.SortFunc(s.Operators, func(a, b Operator) int {
 		return cmp.Or(cmp.Compare(b.Banned, a.Banned), cmp.Compare(b.Active, a.Active), cmp.Compare(a.Name, b.Name))
 	})
+}
+
+func (s *Summary) sortWorkers() {
+	slices.SortStableFunc(s.Workers, func(a, b Worker) int { return cmp.Compare(a.urgency(), b.urgency()) })
 }
 
 // Convictions lists those that can still be overturned first, and otherwise the newest.

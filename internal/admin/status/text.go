@@ -56,7 +56,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		if a.Unmeasured > 0 {
 			cost, lasts = either(a.PerHour > 0, "over "+cost, "unknown"), either(a.PerHour > 0, "under "+lasts, "unknown")
 		}
-		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, either(a.Dry, "dry", lasts)}
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, either(a.Dry, "dry", either(a.Unfunded, "not funded", lasts))}
 	})
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}

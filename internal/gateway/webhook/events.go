@@ -41,7 +41,7 @@ type Event struct {
 	Gateway   string          `json:"gateway"`
 	Channel   string          `json:"channel,omitempty"`
 	Broadcast uint64          `json:"broadcast,omitempty"`
-	Reason    string          `json:"reason,omitempty" enum:"finished,stopped,replaced,lost"`
+	Reason    string          `json:"reason,omitempty" enum:"finished,stopped,replaced,lost,interrupted"`
 	Position  *proof.Position `json:"position,omitempty"`
 	Account   string          `json:"account,omitempty"`
 	Worker    proof.Key       `json:"worker,omitzero" required:"false"`

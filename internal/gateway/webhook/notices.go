@@ -98,7 +98,8 @@ var kinds = map[playlist.Turn]struct{ name, reason string }{
 	playlist.Started: {name: "broadcast.started"}, playlist.Resumed: {name: "broadcast.resumed"},
 	playlist.Finished: {"broadcast.ended", "finished"}, playlist.Stopped: {"broadcast.ended", "stopped"},
 	playlist.Replaced: {"broadcast.ended", "replaced"}, playlist.Lost: {"broadcast.ended", "lost"},
-	playlist.Gapped: {name: "segment.gap"}, playlist.Convicted: {name: "worker.convicted"},
+	playlist.Interrupted: {"broadcast.ended", "interrupted"},
+	playlist.Gapped:      {name: "segment.gap"}, playlist.Convicted: {name: "worker.convicted"},
 	playlist.FundsLow: {name: "funds.low"}, playlist.FundsEmpty: {name: "funds.empty"},
 }
 

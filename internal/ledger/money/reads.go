@@ -219,6 +219,12 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Engines:  m.allEngines(),
 			Fund:     m.fund.Fund,
 		}
+		if r.GatewaysHeard {
+			reply.GatewaysHeard = map[string]uint64{}
+			for _, g := range reply.Gateways {
+				reply.GatewaysHeard[g.Name] = m.gateways[g.Name].incarnation(g.Run).GetHeard()
+			}
+		}
 		for _, name := range keys(m.accounts) {
 			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -124,16 +123,5 @@ func TestAGatewayThatWasCutOffForLongReopensNoPlaylist(t *testing.T) {
 		a.freeze(false, c.hosts...)
 		<-noted
 		require.Equal(t, "END", a.playlist(nil))
-	})
-}
-
-// See journal/long-outage-has-no-gaps.md.
-func TestABroadcastGoesOnAfterAnOutageOfOverADay(t *testing.T) {
-	if knownbug.Fails(t, playlist.ErrTooFarAhead.Error()) {
-		return
-	}
-	simnet.Test(t, func(t *testing.T) {
-		_, a := onAirWithEvents(t)
-		require.True(t, a.list(source("c", 1, playlist.MaxLeap+1000), time.Now()))
 	})
 }

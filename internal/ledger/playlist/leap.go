@@ -21,6 +21,7 @@ func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, ou
 	case ch.checkPosition(reached) != ErrTooFarAhead:
 		return Result{} // Another segment has made the leap.
 	case reached-ch.shown.next() > MaxLeap:
+		m.interrupt(ch)
 		return Result{Refusal: ErrTooFarAhead}
 	}
 	to := reached - keptGaps
@@ -36,6 +37,16 @@ func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, ou
 		out.Changed = append(out.Changed, ch.name)
 	}
 	return Result{}
+}
+
+// interrupt announces the end of a broadcast that is too far ahead to go on. Its sender will start another.
+// If it was only mistaken about its position, and goes on, the broadcast is resumed as a lost one is.
+func (m *Machine) interrupt(ch *channel) {
+	if ch.announced != announcedOnAir || m.version < version6 {
+		return
+	}
+	m.announce(ch, ch.broadcast.Number, Interrupted)
+	ch.announced, ch.heard = announcedLost, min(ch.heard, m.now-min(m.now, Time(0).Add(OffAir)))
 }
 
 func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {

@@ -30,6 +30,8 @@ const (
 	FundsLow
 	FundsEmpty
 	Convicted
+	// Interrupted is like Lost, for a broadcast that an outage has put too far ahead of its playlist.
+	Interrupted
 )
 
 // An Announcement says which notices a broadcast asks for.

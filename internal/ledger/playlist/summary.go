@@ -20,6 +20,8 @@ type Summary struct {
 	// Gaps counts those in the playlist.
 	Gaps   uint32
 	Ladder []proof.Profile
+	// LostMs is how long the broadcast has been silent, if it timed out and nobody ended it. Otherwise it is 0.
+	LostMs uint64
 }
 
 // Fields implements canon.Value.
@@ -33,6 +35,7 @@ func (s *Summary) Fields(c *canon.Codec) {
 	canon.U32(c, &s.Pending)
 	canon.U32(c, &s.Gaps)
 	canon.List(c, &s.Ladder, proof.MaxRenditions)
+	canon.U64(c, &s.LostMs)
 }
 
 // Summaries describes every channel, in no order.
@@ -62,6 +65,9 @@ func (ch *channel) summary(now Time) Summary {
 	s := Summary{
 		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.ended, OnAir: ch.sending(now),
 		First: v.first, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.ladder,
+	}
+	if ch.phase == silent {
+		s.LostMs = uint64(now - ch.heard)
 	}
 	for _, e := range v.listed() {
 		if e.gap {
