@@ -91,7 +91,9 @@ func (r *Repairer) converge(t *track) {
 	if t.at(0)+t.held[0].delay() <= t.lastShown() {
 		return
 	}
-	t.held[0].AwaitedSound = rise > leastPause && other.lateOffset != nil && *other.lateOffset == other.offset
+	if rise > leastPause && other.lateOffset != nil && *other.lateOffset == other.offset {
+		t.held[0].AwaitedSound = rise
+	}
 	t.offset, r.audio.number = other.offset, r.video.number
 }
 

@@ -66,8 +66,8 @@ type Notes struct {
 	Idle ticks
 	// AfterHole says that pictures may be missing just before this one, and Shaken that its times may not fit theirs.
 	AfterHole, Shaken bool
-	// AwaitedSound says that the picture before this one is held while sound that came too late is played.
-	AwaitedSound bool
+	// AwaitedSound is for how long the picture before this one is held, while sound that came too late is played.
+	AwaitedSound ticks
 }
 
 // delay is how long after its decoding the frame is shown.

@@ -106,7 +106,8 @@ func (t *track) mendDisplay(h haste) bool {
 	}
 	i := slices.IndexFunc(t.held[1:], func(f heldFrame) bool { return !p.Ordered || f.Picture.Order > p.Order })
 	if i < 0 {
-		if h == fileEnd && t.passesOther(first.delay()) {
+		// Slides come at any time, so only motion is doubted.
+		if h == fileEnd && t.pace() <= Jitter && t.passesOther(first.delay()) {
 			t.showNext()
 		}
 		return h != patient

@@ -27,10 +27,10 @@ func (s *Segmenter) soundWentAhead() bool {
 	return s.tracks.audio != 0 && s.audio.ahead > s.start+slack
 }
 
-// soundIsInNextFile reports whether a file ends in B-frames of about one a second. They are sent, with the sound of that moment, long before they are shown.
+// soundIsInNextFile reports whether a file ends in slow B-frames. They are sent, with the sound of that moment, long before they are shown.
 func (s *Segmenter) soundIsInNextFile() bool {
 	v := &s.video
-	return s.fileEnds && v.top-v.last > slack && v.step() < minLocked
+	return s.fileEnds && s.tracks.audio != 0 && v.top-v.last > slack
 }
 
 // lastIDR returns the data of the latest IDR picture, or nil.

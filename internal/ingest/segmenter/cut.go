@@ -101,7 +101,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	if s.open != nil {
 		end = max(end, s.open.floor)
 	}
-	s.holdPicture(end)
+	s.holdPicture(max(end, audioEnd))
 	var now tracks
 	p := s.video.plan(end)
 	if p.kept > 0 {

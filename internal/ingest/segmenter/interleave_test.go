@@ -163,7 +163,67 @@ func TestSoundThatHasBeenLateBeforeIsAwaitedThoughItWasMutedSince(t *testing.T) 
 	}
 }
 
+// Silence has been listed for the sound's time, so it cannot be both kept and in sync. It is kept, and the picture waits for it.
 func TestATracksFirstLongLatenessLosesNoFrame(t *testing.T) {
 	inputs := lateFrom(encoder{step: 3000, frames: 540, gop: 60, audio: true}, mpegts.AAC, 7*second, 4*second)
-	require.Equal(t, sounds(inputs), len(cutDeclared(t, inputs, always).sounds), "sound was lost")
+	v := cutDeclared(t, inputs, always)
+	require.Equal(t, upTo(sounds(inputs)), v.sounds)
+	require.Equal(t, upTo(540), v.pictures)
+	require.Zero(t, v.discontinuities)
+	require.LessOrEqual(t, v.durationMs, int64(18_000+4000))
+	pictures, sounds := v.played()
+	require.Zero(t, sounds[600][0].at.Sub(pictures[384][0].at), "the sync at 12.8 s")
+}
+
+// What the stream gains by each lateness counts against its limit on running ahead of real time, which is a tenth.
+func TestSoundThatIsLateAgainAndAgainAddsLessThanATenthToTheStream(t *testing.T) {
+	t.Parallel()
+	const seconds = 600
+	for _, every := range []int64{6, 20, 60, 130} {
+		inputs := encoder{step: 9000, frames: seconds * 10, gop: 20, audio: true}.inputs()
+		for i, in := range inputs {
+			if since := in.sent % (every * second); in.codec == mpegts.AAC && in.sent > every*second && since < 4*second {
+				inputs[i].sent += 4*second - since
+			}
+		}
+		v := cutDeclared(t, inSendingOrder(inputs), func(int) bool { return false })
+		require.Len(t, v.sounds, sounds(inputs))
+		require.Less(t, v.durationMs, int64(seconds*1100), "4 s late every %d s", every)
+		t.Logf("4 s late every %d s adds %d ms", every, v.durationMs-seconds*1000)
+	}
+}
+
+// The first sound after the silence is moved, and then the picture, so the sender's timestamps say what is in sync again.
+func TestSoundThatFallsSecondsBehindForGoodEndsInSync(t *testing.T) {
+	inputs := encoder{step: 3000, frames: 900, gop: 60, audio: true}.inputs()
+	for i, in := range inputs {
+		if in.codec == mpegts.AAC && in.sent >= 7*second {
+			inputs[i].sent += 4 * second
+		}
+	}
+	v := cutDeclared(t, inSendingOrder(inputs), always)
+	require.Equal(t, upTo(sounds(inputs)), v.sounds)
+	pictures, sounds := v.played()
+	require.Zero(t, sounds[600][0].at.Sub(pictures[384][0].at), "the sync at 12.8 s")
+	require.Zero(t, sounds[1350][0].at.Sub(pictures[864][0].at), "the sync at 28.8 s")
+}
+
+// ffmpeg's encoder and muxer keep the last frames before a mute, and send them when it ends.
+func TestSoundThatWasKeptThroughAMuteIsPlayedAndMovesNothingElse(t *testing.T) {
+	for _, mute := range []int64{4 * second, 12 * second} {
+		inputs := slices.DeleteFunc(encoder{step: 3000, frames: 900, gop: 60, audio: true}.inputs(), func(in input) bool {
+			return in.codec == mpegts.AAC && in.sent >= 7*second && in.sent < 7*second+mute
+		})
+		for i, in := range inputs {
+			if in.codec == mpegts.AAC && in.sent >= 7*second-3*audioStep && in.sent < 7*second {
+				inputs[i].sent = 7*second + mute
+			}
+		}
+		v := cutDeclared(t, inSendingOrder(inputs), always)
+		require.Len(t, v.sounds, sounds(inputs))
+		require.Zero(t, v.discontinuities)
+		pictures, sounds := v.played()
+		require.EqualValues(t, 864*3000, pictures[864][0].at)
+		require.EqualValues(t, 1350*audioStep, sounds[1350][0].at)
+	}
 }

@@ -176,25 +176,25 @@ func TestAJumpBeforeTheFirstSoundHasComeLosesNoSound(t *testing.T) {
 	}
 }
 
-// The leap looks like a pause of both tracks, through which the sound has had time to come. See journal/jump-is-judged-too-soon.md.
+// The leap looks like a pause of both tracks, through which the sound has had time to come.
 func TestALeapSoonAfterAMuteLosesNoLateSound(t *testing.T) {
 	t.Parallel()
 	mixture{film: 0, bundle: 1, lag: 499, mutes: spans{{6456, 2415}}, jumps: spans{{9156, 5381}}}.play(t, films(t))
 }
 
-// The sound returns before the video has shown the step, and seems only late. See journal/jump-is-judged-too-soon.md.
+// The sound returns before the video has shown the step, and seems only late.
 func TestAStepBackAsAMuteEndsLosesNoSound(t *testing.T) {
 	t.Parallel()
 	mixture{film: 3, bundle: 1, lag: -214, mutes: spans{{5183, 3261}}, jumps: spans{{8375, -950}}}.play(t, films(t))
 }
 
-// The sound's steps look like a stray, and the video's like a pause. See journal/jump-is-judged-too-soon.md.
+// The sound's steps look like a stray, and the video's like a pause.
 func TestAfterThreeJumpsWithinASecondTheSoundIsInSync(t *testing.T) {
 	t.Parallel()
 	mixture{film: 5, bundle: 16, lag: -178, jumps: spans{{7604, 10_110}, {7885, 6832}, {8185, -6725}}}.play(t, films(t))
 }
 
-// The video's first frame looks like a stray, and the sound then seems to step back alone. See journal/jump-is-judged-too-soon.md.
+// The video's first frame looks like a stray, and the sound then seems to step back alone.
 func TestAStepBackAfterTheFirstFrameLosesNoSound(t *testing.T) {
 	t.Parallel()
 	mixture{film: 4, bundle: 4, lag: -17, jumps: spans{{14, -1038}}}.play(t, films(t))

@@ -20,11 +20,16 @@ func (s *Segmenter) passVideo(q queued) error {
 		u.first = q.at
 	}
 	u.last, u.begun = q.at, true
+	// A segment that ends here takes the silence for its time, though so little of the hole has passed.
+	cutAt := s.soundBefore(&q)
 	var err error
 	if len(m.audio.queue) > 0 {
-		err = s.fill(min(max(q.at, s.soundBefore(&q)), m.audio.queue[0].at))
+		returns := m.audio.queue[0].at
+		u.filling = u.filling || cutAt > u.next && returns-u.next > slack
+		err = s.fill(min(max(q.at, cutAt), returns))
 	} else if m.audio.absent {
-		err = s.fill(min(max(q.at-jitter, s.soundBefore(&q)), m.video.newest-m.behind(&m.audio))) // Sound that returns may be a little later than it was.
+		u.filling = u.filling || cutAt > u.next && !s.flushing
+		err = s.fill(min(max(q.at-jitter, cutAt), m.video.newest-m.behind(&m.audio))) // Sound that returns may be a little later than it was.
 	}
 	if err != nil {
 		return err

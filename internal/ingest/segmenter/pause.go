@@ -33,7 +33,10 @@ func (s *Segmenter) stillUntil(now ticks) ticks {
 // The frames from which that is decoded become its pre-roll. Its captions have been shown, and are taken out.
 func (s *Segmenter) holdPicture(end ticks) {
 	v := &s.video
-	if s.open != nil || !v.anyShown() || s.start <= v.shown || s.audio.before(end) == 0 && !s.soundWentAhead() {
+	if s.open != nil || !v.anyShown() || s.start <= v.shown {
+		return
+	}
+	if s.audio.before(end) == 0 && !s.soundWentAhead() && !s.soundIsInNextFile() {
 		return
 	}
 	if p := v.plan(forever); p.kept > 0 && p.first-s.start <= validate.LongestStill {
@@ -53,13 +56,13 @@ func (s *Segmenter) holdPicture(end ticks) {
 			f.dts += by
 		}
 	}
-	v.shown, v.top, v.late = s.start-1, max(v.top, s.start), new(0)
+	v.shown, v.top, v.late, v.heldAt = s.start-1, max(v.top, s.start), new(0), s.start
 }
 
-// admitLate moves a frame from before a pause to the present.
+// admitLate moves a frame to the present if a picture that was held has taken its time.
 func (s *Segmenter) admitLate(f *videoFrame) {
 	v := &s.video
-	if v.late == nil || f.pts > s.start && f.dts >= s.now()-skew {
+	if v.late == nil || f.pts > v.heldAt && f.dts >= s.now()-skew {
 		v.late = nil
 		return
 	}

@@ -205,11 +205,17 @@ func (s *Segmenter) end() ticks {
 	return end
 }
 
-// lastPictureInDoubt reports whether the rate gives the last picture more time than it is known to have. A muxer's clumps of sound
-// are allowed for only up to a picture a second. Slower ones are held, and a hold that is too long bunches the pictures after it.
+// lastPictureInDoubt reports whether the rate gives the last picture more time than it is known to have. A muxer's clumps of sound are
+// allowed for only at a steady rate of a picture a second or more. Time that a picture is wrongly given is taken from the pictures after it.
 func (s *Segmenter) lastPictureInDoubt() bool {
-	step := s.video.step()
-	return s.vouched != nil && (step > *s.vouched+slack || step > pause && step > *s.vouched+repair.Wobble)
+	if s.vouched == nil {
+		return false
+	}
+	v, allowed := &s.video, repair.Wobble
+	if steady := v.steps[0] == 0 || apart(v.steps[0], v.steps[1]) <= jitter; steady && v.step() <= pause {
+		allowed = slack
+	}
+	return v.step() > *s.vouched+allowed
 }
 
 // begin starts a timeline at t.

@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // slides is a shared screen with B-frames. It has one picture in so many of 30 a second, and all of them while it moves.
@@ -113,16 +113,79 @@ func TestAStallBeforeEachSlideMakesNoDiscontinuity(t *testing.T) {
 	require.InDelta(t, filmLength/milli, v.durationMs, 30)
 }
 
-// Sound is sent with the pictures that are decoded then, and those are shown 3 s later. See journal/slides-taken-for-jumps.md.
+// Sound is sent with the pictures that are decoded then, and those are shown 3 s later.
 func TestUploadsOfSlidesWithBFramesAndSoundMakeNoDiscontinuity(t *testing.T) {
 	t.Parallel()
-	const symptom = "the tracks changed"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	inputs := slides(t, 45, "0", "-g 5").withSound(1, 0)
 	inputs = inputs[:files(inputs)[2]]
 	v := upload(t, inputs)
-	requireAllOnce(t, v, inputs, "slides")
-	require.Zero(t, v.discontinuities, symptom)
+	v.requireEachAtItsStamp(inputs)
+	require.Zero(t, v.discontinuities)
+}
+
+// requireEachAtItsStamp demands that every frame is played, and first at the time that its sender gave it.
+func (v *viewer) requireEachAtItsStamp(inputs []input) {
+	sent, played := v.sentAndPlayed(inputs)
+	require.Equal(v.t, sent, played)
+	pictures, sounds := v.played()
+	for _, in := range inputs {
+		if n := numberOf(in.Frame); in.codec != mpegts.AAC {
+			require.InDelta(v.t, int64(in.PTS), int64(pictures[n][0].at), 2*milli, "picture %d", n)
+		} else {
+			require.Equal(v.t, []showing{{sounds[n][0].timeline, filmStart + mpegts.Time(n)*audioStep}}, sounds[n], "sound %d", n)
+		}
+	}
+}
+
+// requireDiscontinuityOnlyWhereSoundBegins demands one at the first segment with sound, unless that is the first of all, and no other.
+func (v *viewer) requireDiscontinuityOnlyWhereSoundBegins() {
+	first := slices.IndexFunc(v.segments, func(seg segment) bool {
+		info, _ := mpegts.Scan(seg.Data)
+		return len(info.Audio.Units) > 0
+	})
+	for i, seg := range v.segments {
+		require.Equal(v.t, i == first && i > 0, seg.Discontinuity, "segment %d, when the sound begins in %d", i, first)
+	}
+}
+
+// uploadSlides demands each frame at its time, of slides whose intervals are drawn from a range, in thirtieths of a second.
+func uploadSlides(t *testing.T, least, most int, check func(*viewer)) {
+	clips := []film{shoot(t, 30, x264+"keyint=2:bframes=0"), shoot(t, 30, x264+"keyint=3:bframes=0"), shoot(t, 30, x264+"keyint=5:bframes=3")}
+	rapid.Check(t, func(t *rapid.T) {
+		f, times := rapid.SampledFrom(clips).Draw(t, "film"), []int64{filmStart}
+		for len(times) < len(f.frames) {
+			times = append(times, times[len(times)-1]+f.step*int64(rapid.IntRange(least, most).Draw(t, "interval")))
+			if times[len(times)-1] > filmStart+2*filmLength {
+				times = append(times, slices.Repeat(times[len(times)-1:], len(f.frames)-len(times))...)
+			}
+		}
+		f.frames = f.atTimes(times)
+		f.frames = f.frames[:slices.IndexFunc(f.frames, func(in input) bool { return in.Key && in.PTS > filmStart+filmLength-15*second })]
+		inputs := f.withSound(rapid.SampledFrom([]int{1, 16}).Draw(t, "sounds in a message"), 0)
+		inputs = slices.DeleteFunc(inputs, func(in input) bool { return in.sent > f.frames[len(f.frames)-1].sent+second })
+		v := upload(t, inputs)
+		v.requireEachAtItsStamp(inputs)
+		check(v)
+	})
+}
+
+func TestUploadedSlidesThatComeAtUnevenTimesAreEachShownAtTheirTime(t *testing.T) {
+	t.Parallel()
+	uploadSlides(t, 10, 90, func(v *viewer) {
+		// A file's last slide is given time by guess. One that comes over 0.5 s sooner keeps its own, after a discontinuity.
+		var end mpegts.Time
+		for _, seg := range v.segments {
+			first := displayTimes(v.t, seg.Data)[seg.LeadIn]
+			require.True(v.t, !seg.Discontinuity || end.Sub(first) > 0, "a discontinuity at %d ms", first.Sub(filmStart)/milli)
+			if seg.Discontinuity || end == 0 {
+				end = first
+			}
+			end = end.Add(int64(seg.DurationMs) * milli)
+		}
+	})
+}
+
+func TestUploadsOfAboutAPictureASecondEndWithNoDiscontinuity(t *testing.T) {
+	t.Parallel()
+	uploadSlides(t, 26, 34, (*viewer).requireDiscontinuityOnlyWhereSoundBegins)
 }

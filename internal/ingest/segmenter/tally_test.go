@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // books add up a segmenter's tallies.
@@ -27,6 +29,82 @@ func (b *books) requireBalanced(t require.TestingT) {
 	require.Equal(t, b.in, b.out.Add(b.dropped), "frames in, and frames out or dropped")
 	require.NotContains(t, b.causes, segmenter.Mislaid)
 	require.NotContains(t, b.causes, segmenter.Cause(""))
+}
+
+// sentAndPlayed counts the frames in the inputs, and the different ones in the segments.
+func (v *viewer) sentAndPlayed(inputs []input) (sent, played segmenter.Count) {
+	for _, in := range inputs {
+		if in.codec == mpegts.AAC {
+			sent.Sounds += len(in.Data) / soundBytes
+		} else {
+			sent.Pictures++
+		}
+	}
+	different := func(numbers []int) int { return len(slices.Compact(slices.Sorted(slices.Values(numbers)))) }
+	return sent, segmenter.Count{Pictures: different(v.pictures), Sounds: different(v.sounds)}
+}
+
+// drawSpoiltStream returns a film with any mixture of pauses, mutes, clumps, lateness and faults of its clock. All of its frames can be decoded.
+func drawSpoiltStream(t *rapid.T, films []film) []input {
+	ms := func(from, to int64, label string) int64 { return rapid.Int64Range(from, to).Draw(t, label) }
+	maybe := func(label string) spans {
+		if !rapid.Bool().Draw(t, label) {
+			return nil
+		}
+		return spans{{ms(500, 12_000, "from"), ms(100, 10_000, "length")}}
+	}
+	m := mixture{bundle: rapid.SampledFrom([]int{1, 4, 16}).Draw(t, "sounds in a message"), lag: ms(-1500, 1500, "lag")}
+	m.pauses, m.mutes, m.videoClump, m.audioClump = maybe("pause"), maybe("mute"), max(ms(-1500, 1500, "video clump"), 0), max(ms(-1500, 1500, "audio clump"), 0)
+	inputs, _ := m.inputs(rapid.SampledFrom(films).Draw(t, "film"))
+	for _, late := range maybe("late track") {
+		from, audio := filmStart+late[0]*milli, rapid.Bool().Draw(t, "audio is late")
+		for i, in := range inputs {
+			if (in.codec == mpegts.AAC) == audio && in.sent >= from {
+				inputs[i].sent = max(in.sent, from+late[1]*milli)
+			}
+		}
+	}
+	clean := slices.Clone(inSendingOrder(inputs))
+	for range rapid.IntRange(0, 4).Draw(t, "faults") {
+		drawFault(t, filmStart+ms(0, 18_000, "time")*milli, "jump", "stray", "detour", "stall").strike(inputs, clean)
+	}
+	return inputs
+}
+
+func cutLiveOrUpload(t *rapid.T, inputs []input) *viewer {
+	if rapid.Bool().Draw(t, "uploaded") {
+		return upload(t, inputs)
+	}
+	return cutDeclared(t, inputs, drawPace(t))
+}
+
+func TestNoFaultOfTimingDropsAFrame(t *testing.T) {
+	t.Parallel()
+	all := closedFilms(t)
+	rapid.Check(t, func(t *rapid.T) {
+		inputs := drawSpoiltStream(t, all)
+		v := cutLiveOrUpload(t, inputs)
+		require.Empty(t, v.books.causes)
+		sent, played := v.sentAndPlayed(inputs)
+		require.Equal(t, sent, played)
+	})
+}
+
+// Frames that never came can leave others that cannot be decoded.
+func TestEveryFrameThatIsNotPlayedHasANamedCause(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	rapid.Check(t, func(t *rapid.T) {
+		inputs := drawSpoiltStream(t, all)
+		for range rapid.IntRange(1, 3).Draw(t, "outages") {
+			from := rapid.OneOf(rapid.Just(0), rapid.IntRange(0, len(inputs)-1)).Draw(t, "first lost")
+			inputs = slices.Delete(inputs, from, min(from+rapid.IntRange(1, 150).Draw(t, "lost"), len(inputs)))
+		}
+		v := cutLiveOrUpload(t, inputs)
+		sent, played := v.sentAndPlayed(inputs)
+		require.Equal(t, sent, v.books.in)
+		require.Equal(t, played, v.books.out, "with %+v dropped, as %q", v.books.dropped, v.books.causes)
+	})
 }
 
 func TestFramesInHandWhenABroadcastBreaksOffAreNamed(t *testing.T) {

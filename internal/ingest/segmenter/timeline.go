@@ -32,7 +32,7 @@ func (s *Segmenter) videoFlows() bool { return s.video.begun() && s.audio.alone 
 
 func (s *Segmenter) addVideo(in picture) (err error) {
 	v := &s.video
-	f := videoFrame{dts: s.now().Near(in.dts), key: in.Key, idr: in.Key && in.IDR, awaits: in.awaits, counted: in.repeat, data: in.Data}
+	f := videoFrame{dts: s.now().Near(in.dts), key: in.Key, idr: in.Key && in.IDR, order: in.Order, awaits: in.awaits, counted: in.repeat, data: in.Data}
 	f.pts = f.dts.Near(in.pts)
 	// A few encoders show frames before they decode them, which only the decoding time can put right.
 	f.dts = min(f.dts, f.pts)
@@ -63,11 +63,11 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	case jumped, s.outgrown(&in, &f):
 		v.order(&f)
 		err = s.endVideo(&f)
-	case s.open == nil && v.leadsFirstKey(&f) && v.inFirstGOP(&f):
+	case s.open == nil && v.leadsFirstKey(&f) && v.inFirstGOP(&f) && !v.followsFirstKey(&in):
 		s.drop(onePicture, BeforeKeyframe) // It needs a GOP that never came.
 		return nil
 	default:
-		if v.leadsFirstKey(&f) && !v.inFirstGOP(&f) {
+		if v.leadsFirstKey(&f) && (!v.inFirstGOP(&f) || v.followsFirstKey(&in)) {
 			f.pts = v.frames[0].pts
 		}
 		if v.unshown() > 0 {

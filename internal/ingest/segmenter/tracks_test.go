@@ -29,6 +29,9 @@ func TestSoundThatIsGatheredLateOrMutedNeverLeadsItsSegment(t *testing.T) {
 	all := films(t)
 	rapid.Check(t, func(t *rapid.T) {
 		m := mixture{bundle: rapid.SampledFrom([]int{1, 4, 16, 32}).Draw(t, "sounds in a message"), lag: rapid.Int64Range(-300, 900).Draw(t, "lag")}
+		if rapid.Bool().Draw(t, "muted") {
+			m.mutes = spans{{rapid.Int64Range(6000, 8000).Draw(t, "from"), rapid.Int64Range(3000, 9000).Draw(t, "length")}}
+		}
 		inputs, _ := m.inputs(rapid.SampledFrom(all).Draw(t, "film"))
 		cutDeclared(t, inputs, drawPace(t)).requireSoundBeginsWithThePicture()
 	})

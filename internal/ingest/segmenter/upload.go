@@ -92,11 +92,23 @@ func (u *Upload) lastPicture() (lasts ticks) {
 		}
 		last = &f.frame.DTS
 	}
-	// Among slow B-frames, the sound is that of pictures that were shown before. Only a short wait is then taken on trust.
+	// Among slow B-frames, the sound is that of pictures that were shown before. Only a short wait is then taken on trust,
+	// and less if the pictures have begun to come faster.
 	if last != nil && ticks(u.video.Sub(*last)) > slack {
-		return slack
+		return min(max(u.lastInterval()-slack, 0), slack)
 	}
 	return max(lasts, 0)
+}
+
+// lastInterval returns how long the last picture is shown after the one before it, or forever if there is none.
+func (u *Upload) lastInterval() ticks {
+	least := forever
+	for _, f := range u.frames {
+		if before := ticks(u.video.Sub(f.frame.PTS)); f.codec != mpegts.AAC && before > 0 {
+			least = min(least, before)
+		}
+	}
+	return least
 }
 
 // lonePicture is how long an upload's only picture is taken to last.

@@ -17,6 +17,8 @@ const (
 type videoFrame struct {
 	pts, dts ticks
 	key, idr bool
+	// order is its order count.
+	order int64
 	// late says that it is shown after its time.
 	late bool
 	// counted says that it has been in a segment, or is a copy of another.
@@ -53,6 +55,8 @@ type videoTrack struct {
 	skippedTo bool
 	// late, if set, says that a picture has been held, and counts the frames since then whose time it had taken.
 	late *int
+	// heldAt is when that picture was last shown.
+	heldAt ticks
 	// putOff, if set, is the time from which the pictures wait that were to end a pause.
 	putOff *ticks
 	// skipped counts the frames that came while there was no keyframe to decode them from.
@@ -113,6 +117,14 @@ func (v *videoTrack) restart(f *videoFrame) {
 func (v *videoTrack) leadsFirstKey(f *videoFrame) bool {
 	key := &v.frames[0]
 	return f.pts < key.pts && v.shown < key.pts && (!key.late || !key.idr)
+}
+
+// followsFirstKey reports whether a decoder shows a picture after the keyframe that the video began with, whatever its timestamp says.
+func (v *videoTrack) followsFirstKey(p *picture) bool {
+	if p.Ordered {
+		return p.Order > v.frames[0].order
+	}
+	return v.frames[0].idr
 }
 
 // inFirstGOP reports whether a frame follows no keyframe but the first in hand, and is none itself.
