@@ -45,6 +45,7 @@ type channel struct {
 	announcesGaps bool
 	debuts        []debut // oldest first
 	usage         History
+	unseen        unseenUsage
 	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
 	bar           Bar
 	beganUnderBar bool

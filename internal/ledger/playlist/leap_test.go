@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -119,23 +118,30 @@ func TestLeapsHoldUpNoOtherChannelsGaps(t *testing.T) {
 	require.Equal(t, lost, told["outage"])
 }
 
-// See journal/long-outage-has-no-gaps.md.
-func TestAListingFromJustBeforeALongOutageStaysInThePlaylistAfterIt(t *testing.T) {
-	const symptom = "a segment that was billed is gone"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	keeps := func(next proof.Position) bool {
+func TestAListingFromJustBeforeALongOutageIsCountedOnlyIfItCouldBeSeen(t *testing.T) {
+	for name, test := range map[string]struct {
+		shownBefore, kept bool
+		next              proof.Position
+		usage             []Usage
+	}{
+		"it stays in the playlist": {kept: true, next: MaxAhead, usage: []Usage{{7, 2000, 500}}},
+		"it leaves unseen":         {next: 2 * MaxAhead},
+		"it was seen, and leaves":  {shownBefore: true, next: 2 * MaxAhead, usage: []Usage{{7, 2000, 500}}},
+	} {
 		l := onAirWithNotices(t)
-		second := l.openOf("news", 1, 2, "second", 1, 0)
-		second = decideOf(second, listingBy("gateway-1"), l.machine.Now()+30_000)
-		require.False(t, l.apply(l.openOf("news", 1, 1, "first", 1, 0), second).Results[1].Entry.Gap())
+		second := decideOf(l.openOf("news", 1, 2, "second", 1, 0), listingBy("gateway-1"), l.machine.Now()+30_000)
+		second.GetDecide().Price = 500
+		l.commit(&pb.Batch{Hour: 7, Commands: []*pb.Command{l.openOf("news", 1, 1, "first", 1, 0), second, second}})
 		require.EqualValues(t, 1, l.machine.View("news").Next(), "it waits behind the first")
-		l.elect(int64(next)*2000, 0)
-		l.apply(leapTo(next))
+		if test.shownBefore {
+			l.wait(Deadline.Milliseconds())
+		}
+		l.restart(t)
+		l.elect(int64(test.next)*2000, 0)
+		l.apply(leapTo(test.next))
 		view := l.machine.View("news")
-		return view.First <= 2 && view.Next() > 2
+		require.Equal(t, test.kept, view.First <= 2 && view.Next() > 2, name)
+		_, history := l.machine.Describe("news")
+		require.Equal(t, test.usage, history.ByHour(), name)
 	}
-	require.True(t, keeps(MaxAhead))
-	require.True(t, keeps(2*MaxAhead), symptom)
 }

@@ -157,7 +157,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	from := originOf(cmd)
 	if about := SegmentOf(cmd); about != nil {
 		seg := segmentOf(from, about)
-		run := func() Result { return ch.runOnSegment(m.now, hour, cmd, seg) }
+		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
 		if seg.Part != nil {
 			return ch.takeUploadPart(m.now, cmd, seg, run)
 		}
@@ -171,7 +171,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_Skip:
 		return ch.skip(m.now, op.Skip)
 	case *pb.Command_Leap:
-		return m.leap(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
+		return m.leapAndUncount(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
 	case *pb.Command_Bar:
 		return m.bar(ch, barOf(op.Bar))
 	case *pb.Command_UploadClaim:
@@ -180,7 +180,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	return Result{Refusal: ErrInvalid}
 }
 
-func (ch *channel) runOnSegment(now Time, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
+func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
+	now := m.now
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Dispute:
 		return ch.dispute(seg)
@@ -189,7 +190,7 @@ func (ch *channel) runOnSegment(now Time, hour uint32, cmd *pb.Command, seg *seg
 	case *pb.Command_Note:
 		r = ch.note(now, seg)
 	case *pb.Command_Decide:
-		r = ch.decide(now, hour, seg, op.Decide)
+		r = m.decide(ch, hour, seg, op.Decide)
 	case *pb.Command_Lease:
 		holder := ch.behind(seg)
 		r = ch.keepWaiting(now, seg, holder, ch.lease(now, seg, holder != 0))
@@ -208,6 +209,7 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 	if ch.hasBroadcast() && ch.advance(m.now, m.version, func(e *Entry) { m.announceShown(ch, e) }) {
 		out.Changed = append(out.Changed, ch.name)
 	}
+	m.forgetSeen(ch)
 	m.noteSilence(ch)
 	m.timerHeap.schedule(ch, m.version)
 }

@@ -135,7 +135,7 @@ func (ch *channel) proto() *pb.Channel {
 		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
 		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
-		Uploads: ch.uploadLog.proto(),
+		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(),
 	}
 }
 
@@ -149,7 +149,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds},
-		uploadLog: uploadLogOf(m.Uploads),
+		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen),
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {

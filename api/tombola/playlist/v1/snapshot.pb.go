@@ -204,13 +204,14 @@ type Channel struct {
 	Bar           *Bar                   `protobuf:"bytes,15,opt,name=bar" json:"bar,omitempty"`
 	BeganUnderBar bool                   `protobuf:"varint,16,opt,name=began_under_bar,json=beganUnderBar" json:"began_under_bar,omitempty"`
 	// An encoded Change with every entry, and the 32 bytes of each listed entry's source.
-	Shown           []byte     `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
-	Sources         []byte     `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
-	Pending         []*Slot    `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
-	SenderConnected *Reading   `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
-	SenderSince     uint64     `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
-	SenderEnds      uint64     `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
-	Uploads         *UploadLog `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
+	Shown           []byte       `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
+	Sources         []byte       `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
+	Pending         []*Slot      `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
+	SenderConnected *Reading     `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
+	SenderSince     uint64       `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
+	SenderEnds      uint64       `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
+	Uploads         *UploadLog   `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
+	Unseen          *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -406,6 +407,90 @@ func (x *Channel) GetUploads() *UploadLog {
 	return nil
 }
 
+func (x *Channel) GetUnseen() *UnseenUsage {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
+}
+
+// UnseenUsage is that of a channel's newest listings, for as long as a leap would remove them unseen.
+type UnseenUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hour          uint32                 `protobuf:"varint,1,opt,name=hour" json:"hour,omitempty"`
+	Ms            uint64                 `protobuf:"varint,2,opt,name=ms" json:"ms,omitempty"`
+	Price         uint64                 `protobuf:"varint,3,opt,name=price" json:"price,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch" json:"epoch,omitempty"`
+	Last          uint64                 `protobuf:"varint,5,opt,name=last" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnseenUsage) Reset() {
+	*x = UnseenUsage{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnseenUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnseenUsage) ProtoMessage() {}
+
+func (x *UnseenUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnseenUsage.ProtoReflect.Descriptor instead.
+func (*UnseenUsage) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnseenUsage) GetHour() uint32 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *UnseenUsage) GetMs() uint64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
+func (x *UnseenUsage) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
+func (x *UnseenUsage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UnseenUsage) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type Slot struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Entry          *Entry                 `protobuf:"bytes,1,opt,name=entry" json:"entry,omitempty"`
@@ -429,7 +514,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +526,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +539,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Slot) GetEntry() *Entry {
@@ -567,7 +652,7 @@ type Debut struct {
 
 func (x *Debut) Reset() {
 	*x = Debut{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +664,7 @@ func (x *Debut) String() string {
 func (*Debut) ProtoMessage() {}
 
 func (x *Debut) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +677,7 @@ func (x *Debut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debut.ProtoReflect.Descriptor instead.
 func (*Debut) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Debut) GetBroadcast() uint64 {
@@ -635,7 +720,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +732,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +745,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *History) GetHours() []uint32 {
@@ -696,7 +781,7 @@ type Outbox_Letter struct {
 
 func (x *Outbox_Letter) Reset() {
 	*x = Outbox_Letter{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +793,7 @@ func (x *Outbox_Letter) String() string {
 func (*Outbox_Letter) ProtoMessage() {}
 
 func (x *Outbox_Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +849,7 @@ type Outbox_Mention struct {
 
 func (x *Outbox_Mention) Reset() {
 	*x = Outbox_Mention{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +861,7 @@ func (x *Outbox_Mention) String() string {
 func (*Outbox_Mention) ProtoMessage() {}
 
 func (x *Outbox_Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +933,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xd8\x06\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x92\a\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -874,7 +959,14 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\fsender_since\x18\x15 \x01(\x04R\vsenderSince\x12\x1f\n" +
 	"\vsender_ends\x18\x16 \x01(\x04R\n" +
 	"senderEnds\x128\n" +
-	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\"\xf9\x03\n" +
+	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\x128\n" +
+	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"q\n" +
+	"\vUnseenUsage\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"\xf9\x03\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -914,45 +1006,47 @@ func file_tombola_playlist_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_snapshot_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 0: tombola.playlist.v1.Snapshot
 	(*Outbox)(nil),         // 1: tombola.playlist.v1.Outbox
 	(*Channel)(nil),        // 2: tombola.playlist.v1.Channel
-	(*Slot)(nil),           // 3: tombola.playlist.v1.Slot
-	(*Debut)(nil),          // 4: tombola.playlist.v1.Debut
-	(*History)(nil),        // 5: tombola.playlist.v1.History
-	(*Outbox_Letter)(nil),  // 6: tombola.playlist.v1.Outbox.Letter
-	(*Outbox_Mention)(nil), // 7: tombola.playlist.v1.Outbox.Mention
-	(*Rung)(nil),           // 8: tombola.playlist.v1.Rung
-	(*Bar)(nil),            // 9: tombola.playlist.v1.Bar
-	(*Reading)(nil),        // 10: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),      // 11: tombola.playlist.v1.UploadLog
-	(*Entry)(nil),          // 12: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 13: tombola.playlist.v1.UploadPart
-	(*Notice)(nil),         // 14: tombola.playlist.v1.Notice
+	(*UnseenUsage)(nil),    // 3: tombola.playlist.v1.UnseenUsage
+	(*Slot)(nil),           // 4: tombola.playlist.v1.Slot
+	(*Debut)(nil),          // 5: tombola.playlist.v1.Debut
+	(*History)(nil),        // 6: tombola.playlist.v1.History
+	(*Outbox_Letter)(nil),  // 7: tombola.playlist.v1.Outbox.Letter
+	(*Outbox_Mention)(nil), // 8: tombola.playlist.v1.Outbox.Mention
+	(*Rung)(nil),           // 9: tombola.playlist.v1.Rung
+	(*Bar)(nil),            // 10: tombola.playlist.v1.Bar
+	(*Reading)(nil),        // 11: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),      // 12: tombola.playlist.v1.UploadLog
+	(*Entry)(nil),          // 13: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 14: tombola.playlist.v1.UploadPart
+	(*Notice)(nil),         // 15: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	6,  // 2: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	7,  // 3: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	8,  // 4: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
-	4,  // 5: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
-	5,  // 6: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	9,  // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
-	3,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	10, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	11, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	12, // 11: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	10, // 12: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	13, // 13: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	14, // 14: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 2: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	8,  // 3: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	9,  // 4: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	5,  // 5: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
+	6,  // 6: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
+	10, // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
+	4,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
+	11, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	12, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	3,  // 11: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	13, // 12: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	11, // 13: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	14, // 14: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	15, // 15: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -969,7 +1063,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_snapshot_proto_rawDesc), len(file_tombola_playlist_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
