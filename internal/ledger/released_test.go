@@ -26,9 +26,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// eachRelease runs a test on the data of every release: money versions 1 to 3.
+// eachRelease runs a test on the data of every release: money versions 1 to 3, and 5.
 func eachRelease(t *testing.T, test func(*network)) {
-	for _, commit := range []string{"71b815b", "19020d4", "586289e"} {
+	for _, commit := range []string{"71b815b", "19020d4", "586289e", "0855db6f"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(released(t, commit))
@@ -129,7 +129,7 @@ func (n *network) requireReleasedMoney() {
 	want.Fund = &pb.Fund{Limits: got.Fund.Limits} // It begins empty.
 	// Rounds go on, and in them the gateway is missed.
 	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
-	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs > 0
+	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs != want.RestoredUnixMs
 	for i, a := range want.Accounts {
 		if a.Suspended { // The first new command counts its suspension.
 			a.Ends = got.Accounts[i].Ends

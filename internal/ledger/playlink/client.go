@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -51,6 +52,8 @@ type Client struct {
 	writeBatcher *writeBatcher
 	grace        atomic.Int64
 	stopped      atomic.Bool
+	// stop ends Run with an error.
+	stop context.CancelCauseFunc
 
 	mu    sync.Mutex
 	links map[string]*link // by address
@@ -71,7 +74,10 @@ func NewClient(network *identity.Network, id *identity.Identity) *Client {
 }
 
 // Run keeps the links to the ledger nodes until ctx ends. Calls then fail with ErrUnavailable.
+// It ends sooner, with a *version.TooOldError, if the network has come to a version that this build does not know.
 func (c *Client) Run(ctx context.Context) error {
+	ctx, c.stop = context.WithCancelCause(ctx)
+	defer c.stop(nil)
 	var running sync.WaitGroup
 	defer func() {
 		running.Wait()
@@ -101,6 +107,9 @@ func (c *Client) Run(ctx context.Context) error {
 			}
 		}
 	})
+	if tooOld, ok := errors.AsType[*version.TooOldError](context.Cause(ctx)); ok {
+		return tooOld
+	}
 	return nil
 }
 
@@ -200,11 +209,9 @@ func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) err
 
 // Read returns a view that is no older than any that a gateway had when Read was called.
 // With wait, it blocks until that position has been listed, or the broadcast has ended.
+// It asks the leader, so viewers' reads go through Homes.
 func (c *Client) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
-	if len(channel) > playlist.MaxNameBytes {
-		return nil, playlist.ErrUnknownChannel
-	}
-	return c.group(channel).read(ctx, channel, wait)
+	return c.group(channel).readTo(ctx, channel, reachFor(wait))
 }
 
 func (c *Client) group(channel string) *remote { return c.groups[c.Group(channel)] }

@@ -101,7 +101,7 @@ func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 	}
 	simnet.Run(t, "through homes", func(t *testing.T) {
 		c := newCluster(t, 3, 2)
-		alternate(t, c, c.gatewaysWithHomes(homesPerGroup+3))
+		alternate(t, c, c.gatewaysWithHomes(fewGateways+1))
 	})
 }
 

@@ -24,6 +24,8 @@ import (
 
 const (
 	homesPerGroup = 4
+	// In a site of up to fewGateways, each is a home. A fetch costs more than a push, and the leader bears that many.
+	fewGateways = 10
 	// A read tries maxTries homes, and then the leader.
 	maxTries = 2
 	// chooseEvery is how often the homes are chosen again.
@@ -93,7 +95,7 @@ func (h *Homes) choose(ctx context.Context, running *sync.WaitGroup, old map[Gat
 	for group := range byGroup {
 		rendezvous.Sort(all, strconv.Itoa(group), func(g Gateway) rendezvous.Node { return rendezvous.NodeOf(g.Name) })
 		homes := all[:min(len(all), homesPerGroup)]
-		if slices.Contains(homes, self) {
+		if len(all) <= fewGateways || slices.Contains(homes, self) {
 			continue
 		}
 		for _, g := range homes {

@@ -108,7 +108,7 @@ func TestTheLeaderServesOnlyTheHomesHoweverManyGatewaysRead(t *testing.T) {
 
 func TestACrowdAtOneGatewayMakesAFewFetches(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		all := newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1)
+		all := newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1)
 		guest, _ := guestAndHomes(all)
 		guest.start("c", 1)
 		var readers sync.WaitGroup
@@ -130,7 +130,7 @@ func TestACrowdAtOneGatewayMakesAFewFetches(t *testing.T) {
 
 func TestAReadThatJoinsAnAnswerOnItsWayShowsWhatCameSince(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		all := newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1)
+		all := newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1)
 		guest, homes := guestAndHomes(all)
 		guest.start("c", 1)
 		go func() { _, _ = guest.Read(t.Context(), "c", new(proof.Position(0))) }()
@@ -157,7 +157,7 @@ func TestAHomeInTroubleDelaysItsReadersOnlyBriefly(t *testing.T) {
 		for _, failed := range []int{1, homesPerGroup} {
 			simnet.Run(t, fmt.Sprint(failed, " ", name), func(t *testing.T) {
 				c := newCluster(t, 1, 1)
-				guest, homes := guestAndHomes(c.gatewaysWithHomes(homesPerGroup + 1))
+				guest, homes := guestAndHomes(c.gatewaysWithHomes(fewGateways + 1))
 				guest.start("c", 1)
 				waiting := make(chan error)
 				go func() { _, err := guest.Read(t.Context(), "c", new(proof.Position(0))); waiting <- err }()
@@ -186,7 +186,7 @@ func TestReadersGoBackToAHomeThatWakes(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 2 * linkTimeout} {
 		simnet.Run(t, pause.String(), func(t *testing.T) {
 			c := newCluster(t, 1, 1)
-			guest, homes := guestAndHomes(c.gatewaysWithHomes(homesPerGroup + 1))
+			guest, homes := guestAndHomes(c.gatewaysWithHomes(fewGateways + 1))
 			guest.start("c", 1)
 			homes[0].port.frozen.Store(true)
 			require.Empty(t, guest.playlist(nil))
@@ -201,7 +201,7 @@ func TestReadersGoBackToAHomeThatWakes(t *testing.T) {
 func TestASlowLedgerOrAnElectionSendsNoReaderToTheLeader(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 1)
-		all := c.gatewaysWithHomes(homesPerGroup + 1)
+		all := c.gatewaysWithHomes(fewGateways + 1)
 		guest, _ := guestAndHomes(all)
 		guest.start("c", 1)
 		freeze := func(frozen bool) {
@@ -220,7 +220,7 @@ func TestASlowLedgerOrAnElectionSendsNoReaderToTheLeader(t *testing.T) {
 
 func TestAReadOutlastsItsFetch(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		guest, _ := guestAndHomes(newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1))
+		guest, _ := guestAndHomes(newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1))
 		guest.start("c", 1)
 		time.AfterFunc(2*fetchLimit+time.Second, func() { _, _ = guest.decide(t.Context(), source("c", 1, 0), time.Now()) })
 		require.Equal(t, "0", guest.playlist(new(proof.Position(0))))

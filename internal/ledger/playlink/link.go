@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -182,6 +183,10 @@ func (r *receiver) answer(frame transport.Frame) error {
 func (r *receiver) heartbeat(frame transport.Frame) error {
 	var b heartbeat
 	if err := frame.Decode(&b); err != nil {
+		return err
+	}
+	if err := version.Check(b.ActiveVersion); err != nil {
+		r.client.stop(err)
 		return err
 	}
 	if len(b.Groups) != len(r.client.groups) {

@@ -60,10 +60,6 @@ func (r *reader) content() bool {
 	return v == nil || v.Ended || v.Next() >= r.next
 }
 
-func (g *remote) read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
-	return g.readTo(ctx, channel, reachFor(wait))
-}
-
 // reachFor returns the position after the one that a read waits for, or 0.
 func reachFor(wait *proof.Position) proof.Position {
 	if wait == nil {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // This file says how entries and snapshots are stored. Files whose names begin with old_ read those of earlier
@@ -16,8 +17,6 @@ import (
 const (
 	version5 = 5
 	version6 = 6
-	// Version is the newest that this build can apply.
-	Version = version6
 )
 
 // The first byte of an entry or a snapshot. A lower one is the version of an old encoding.
@@ -43,8 +42,8 @@ func (m *Machine) ApplyEntry(entry []byte) (Outcome, error) {
 	if err := proto.Unmarshal(entry[1:], &b); err != nil {
 		return Outcome{}, fmt.Errorf("the playlist entry is damaged: %w", err)
 	}
-	if b.Version > Version {
-		return Outcome{}, fmt.Errorf("the playlist entry has version %d, and this build reads up to version %d", b.Version, Version)
+	if err := version.Check(b.Version); err != nil {
+		return Outcome{}, err
 	}
 	return m.Apply(&b), nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -35,7 +36,7 @@ func (l *leader) reading(gateway uint64, ageMs int64) Reading {
 
 // commit applies a batch by way of its entry in the log.
 func (l *leader) commit(b *pb.Batch) Outcome {
-	b.Version, b.Epoch, b.Elapsed = Version, l.epoch, uint64(l.real-l.began)
+	b.Version, b.Epoch, b.Elapsed = version.Newest, l.epoch, uint64(l.real-l.began)
 	if l.wall != 0 {
 		b.UnixMs = uint64(l.wall + l.real)
 	}

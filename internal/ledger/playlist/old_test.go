@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 // The released build wrote a log, and the snapshot after it. Gateway 2 listed position 1 after gateway 1 had opened it.
@@ -99,10 +100,10 @@ func replay(t *testing.T, path string) {
 
 func TestALaterLogIsRefused(t *testing.T) {
 	m := NewMachine()
-	entry := Encode(&pb.Batch{Version: Version})
+	entry := Encode(&pb.Batch{Version: version.Newest})
 	m.replay(t, entry)
 	entry[0]++
-	for _, later := range [][]byte{entry, Encode(&pb.Batch{Version: Version + 1})} {
+	for _, later := range [][]byte{entry, Encode(&pb.Batch{Version: version.Newest + 1})} {
 		_, err := m.ApplyEntry(later)
 		require.ErrorContains(t, err, "this build")
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -67,8 +68,8 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if err := restore(snapshot); err != nil {
 		return fmt.Errorf("the playlist snapshot is damaged: %w", err)
 	}
-	if restored.version > Version {
-		return fmt.Errorf("the playlist snapshot has version %d, and this build reads up to version %d", restored.version, Version)
+	if err := version.Check(restored.version); err != nil {
+		return err
 	}
 	for _, ch := range restored.channels {
 		restored.timerHeap.schedule(ch, restored.version)
