@@ -23,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -158,7 +159,7 @@ func (n *simNetwork) beginEpoch() {
 	assert.NoError(n.t, n.machine.Freeze()(&snapshot))
 	assert.NoError(n.t, n.machine.Restore(snapshot.Bytes()))
 	n.epoch, n.epochBegan = n.epoch+1, time.Now()
-	batch := &pb.Batch{Version: playlist.Version, Epoch: n.epoch, Begins: true}
+	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Begins: true}
 	for _, g := range n.started {
 		batch.Readings = append(batch.Readings, &pb.Reading{Clock: g.clock, Ms: n.ms(time.Now())})
 	}
@@ -167,7 +168,7 @@ func (n *simNetwork) beginEpoch() {
 
 // apply runs a command, or only the clock, and follows the playlist. It needs the lock.
 func (n *simNetwork) apply(cmd *pb.Command) (result playlist.Result) {
-	batch := &pb.Batch{Version: playlist.Version, Epoch: n.epoch, Elapsed: uint64(time.Since(n.epochBegan).Milliseconds())}
+	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Elapsed: uint64(time.Since(n.epochBegan).Milliseconds())}
 	if cmd != nil {
 		cmd.Channel, cmd.AgeMs = ingest.ChannelOf(key), uint32(max(n.ms(time.Now())-cmd.ClockMs, 0))
 		if decide := cmd.GetDecide(); decide != nil {
