@@ -47,6 +47,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
+- [An outage that every gateway has](decisions/gateways/shared-outage.md)
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
 - [Raw socket calls are gone](decisions/gateways/socket-calls.md)
 - [A smaller store, which also counts viewers' downloads](decisions/gateways/store-by-channel.md)
@@ -94,7 +95,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md)
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
-- [A restore must not pay twice](decisions/ledger/restores.md)
+- [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
+- [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 
@@ -162,6 +164,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Following the deployment guide under systemd](decisions/staff/deployment.md)
 - [A demo that two cores can carry](decisions/staff/dev-demo.md)
 - [An HTTP API beside the ledger](decisions/staff/http-api.md)
+- [Lost and leaked keys](decisions/staff/lost-and-leaked-keys.md)
 - [The record of slow segments](decisions/staff/slow-segments.md)
 - [Whom the console blames](decisions/staff/status-blame.md)
 - [What a customer's token may do](decisions/staff/tenants.md)
@@ -171,6 +174,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Second readings](decisions/tests-and-docs/code-review.md)
 - [Fault tests on real processes](decisions/tests-and-docs/fault-tests.md)
+- [A manual sorted by task, and a journal sorted by area](decisions/tests-and-docs/manual-by-task.md)
 - [What the manual leaves out](decisions/tests-and-docs/manual.md)
 - [What a panic does](decisions/tests-and-docs/panics.md)
 - [A second reading, and a check from outside](decisions/tests-and-docs/second-reading.md)
@@ -188,6 +192,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Where a ladder's CPU goes](decisions/transcoding/ladder-cpu.md) *(replaced in part)*
 - [Rate control for an encoder that starts cold](decisions/transcoding/rate-control.md) *(replaced in part)*
 - [Which renditions a channel gets](decisions/transcoding/renditions.md)
+- [A sandbox for ffmpeg](decisions/transcoding/sandbox.md)
 - [Starting and ending ffmpeg](decisions/transcoding/starting-ffmpeg.md)
 - [An engine that transcodes while the segment arrives](decisions/transcoding/streaming-engine.md)
 
@@ -353,57 +358,57 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Restores
 
 - [An account that was deleted in a restore's pause got its money back, and stayed deleted](bugs/restores/account-deleted-in-pause.md)
-- [A bond was paid out twice](bugs/restores/bond-paid-twice.md)
+- [A bond was paid out twice](bugs/restores/bond-paid-twice.md) *(replaced)*
 - [A restore gave a publisher's broadcast number to another encoder](bugs/restores/broadcast-numbers-after-restore.md)
 - [A conviction was announced again after a restore](bugs/restores/conviction-announced-again.md)
 - [A customer with no money filled every node's change log](bugs/restores/customer-fills-change-log.md)
 - [A deleted channel came back with its key](bugs/restores/deleted-channel-comes-back.md)
-- [A payout whose withdrawal was lost swallowed a later one](bugs/restores/early-payout-swallows-later-withdrawal.md)
+- [A payout whose withdrawal was lost swallowed a later one](bugs/restores/early-payout-swallows-later-withdrawal.md) *(replaced)*
 - [An empty node brought the ledger from before a restore back to life](bugs/restores/empty-node-revives-old-history.md)
 - [Events through a restore](bugs/restores/events-through-restore.md)
-- [A lost ledger's fast clock makes a redo take a restore for undone (open)](bugs/restores/fast-clock-undoes-restore.md)
-- [A full disk dropped lines of the change log](bugs/restores/full-disk-drops-change-lines.md)
-- [A redo with a fuller log cannot bring back an overturned conviction](bugs/restores/fuller-log-loses-conviction.md)
-- [A redo with a fuller log leaves deposit in the reserve](bugs/restores/fuller-log-mixes-deposit-and-reserve.md)
+- [A lost ledger's fast clock makes a redo take a restore for undone (open)](bugs/restores/fast-clock-undoes-restore.md) *(replaced)*
+- [A full disk dropped lines of the change log](bugs/restores/full-disk-drops-change-lines.md) *(replaced)*
+- [A redo with a fuller log cannot bring back an overturned conviction](bugs/restores/fuller-log-loses-conviction.md) *(replaced)*
+- [A redo with a fuller log leaves deposit in the reserve](bugs/restores/fuller-log-mixes-deposit-and-reserve.md) *(replaced)*
 - [A hung change log kept a node from stopping](bugs/restores/hung-change-log-blocks-stop.md)
-- [A hung change log holds up the money group's snapshots (open)](bugs/restores/hung-change-log-holds-snapshots.md)
-- [A second restore redid what the first release had closed](bugs/restores/older-backup-revives-what-release-closed.md)
-- [A redone overturn also pardoned a later verdict](bugs/restores/overturn-pardons-later-verdict.md)
+- [A hung change log holds up the money group's snapshots (open)](bugs/restores/hung-change-log-holds-snapshots.md) *(replaced)*
+- [A second restore redid what the first release had closed](bugs/restores/older-backup-revives-what-release-closed.md) *(replaced)*
+- [A redone overturn also pardoned a later verdict](bugs/restores/overturn-pardons-later-verdict.md) *(replaced)*
 - [An owner escaped staff's limits while the ledger was paused](bugs/restores/owner-escapes-cap-in-pause.md)
 - [A restore's pause used up the time to convict a retired worker](bugs/restores/pause-uses-up-unlock-period.md)
 - [A paused ledger let encoders on air, with only gaps](bugs/restores/paused-ledger-admits-broadcasts.md)
 - [After a restore, an open player waited for positions to catch up](bugs/restores/player-after-restore.md)
 - [A publisher stayed off air after a restore](bugs/restores/publisher-through-restore.md)
-- [A redo that forgets nothing](bugs/restores/redo-forgets.md)
-- [A redo gave one customer's money to another of the same name](bugs/restores/redo-funds-a-namesake.md)
-- [A second redo hid a short withdrawal](bugs/restores/redo-hides-short.md)
-- [A change log that was found late undid later changes](bugs/restores/redo-late-file-out-of-order.md)
-- [A repeated redo deleted a new channel](bugs/restores/redo-repeat-deletes-channel.md)
-- [After a recovery from two empty folders, `redo` refused every log](bugs/restores/redo-stuck-after-two-empty-disks.md)
-- [What a redo had made was in no new change log](bugs/restores/redone-changes-not-logged.md)
+- [A redo that forgets nothing](bugs/restores/redo-forgets.md) *(replaced)*
+- [A redo gave one customer's money to another of the same name](bugs/restores/redo-funds-a-namesake.md) *(replaced)*
+- [A second redo hid a short withdrawal](bugs/restores/redo-hides-short.md) *(replaced)*
+- [A change log that was found late undid later changes](bugs/restores/redo-late-file-out-of-order.md) *(replaced)*
+- [A repeated redo deleted a new channel](bugs/restores/redo-repeat-deletes-channel.md) *(replaced)*
+- [After a recovery from two empty folders, `redo` refused every log](bugs/restores/redo-stuck-after-two-empty-disks.md) *(replaced)*
+- [What a redo had made was in no new change log](bugs/restores/redone-changes-not-logged.md) *(replaced)*
 - [The change log was not where staff would look for it](bugs/restores/relative-change-log.md)
-- [A release went ahead after a redo that had failed](bugs/restores/release-without-redo.md)
-- [`redo --reopen` took one withdrawal twice](bugs/restores/reopen-takes-withdrawal-twice.md)
-- [The guide to replacing a node threw its change log away](bugs/restores/replaced-node-takes-change-log.md)
+- [A release went ahead after a redo that had failed](bugs/restores/release-without-redo.md) *(replaced)*
+- [`redo --reopen` took one withdrawal twice](bugs/restores/reopen-takes-withdrawal-twice.md) *(replaced)*
+- [The guide to replacing a node threw its change log away](bugs/restores/replaced-node-takes-change-log.md) *(replaced)*
 - [A restored ledger forfeited a bond that staff had given back](bugs/restores/restore-forfeits-overturned-bond.md)
-- [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md)
-- [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md)
-- [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md)
+- [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md) *(replaced)*
+- [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
+- [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*
 - [A node that missed a restore joined it, and the ledger split](bugs/restores/restore-splits-ledger.md)
-- [After an upgrade was tried twice, no change was logged](bugs/restores/rollback-silences-change-log.md)
-- [A redo made the changes of an upgrade that staff had gone back from](bugs/restores/rollback-then-restore.md)
+- [After an upgrade was tried twice, no change was logged](bugs/restores/rollback-silences-change-log.md) *(replaced)*
+- [A redo made the changes of an upgrade that staff had gone back from](bugs/restores/rollback-then-restore.md) *(replaced)*
 - [Gateways, workers and consoles kept what a restored ledger had forgotten](bugs/restores/running-through-a-restore.md)
 - [A hung change log on the leader stopped the network](bugs/restores/second-disk-stops-network.md)
-- [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md)
+- [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md) *(replaced)*
 - [A woken gateway listed uploads a second time](bugs/restores/stale-uploads-reopen.md)
-- [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md)
-- [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md)
+- [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
+- [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md) *(replaced)*
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)
-- [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md)
+- [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md) *(replaced)*
 - [After a way back, a redo made nothing and found no problem](bugs/restores/way-back-forgets.md)
-- [A win was paid out twice](bugs/restores/win-paid-twice.md)
-- [One wrong clock at a restore made a later restore drop changes](bugs/restores/wrong-clock-at-restore.md)
+- [A win was paid out twice](bugs/restores/win-paid-twice.md) *(replaced)*
+- [One wrong clock at a restore made a later restore drop changes](bugs/restores/wrong-clock-at-restore.md) *(replaced)*
 
 ### Scheduling
 
