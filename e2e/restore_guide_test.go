@@ -90,10 +90,12 @@ func TestTheManualsRestoreLosesNothingThatWasConfirmed(t *testing.T) {
 	g.tombola("channel", "rotate-key", "news", "--json").into(&news)
 	g.tombola("account", "withdraw", "sport", "--deposit=50", "--id=payout-2").ok()
 
-	// The first node is stopped, which saves its last minute of usage. The third's archive is lost as well.
+	// The first node is stopped, which saves its last minute of usage.
 	require.NoError(t, g.Ledgers[0].Stop(bounded(t)))
 	g.loseDisks()
-	g.fetchArchives(g.Ledgers[:2]...)
+	g.fetchArchives(g.Ledgers[0])
+	require.Regexp(t, "(?s)no entries of ledger-2, ledger-3.*nothing can be broadcast", g.shell(g.replay).ok())
+	g.fetchArchives(g.Ledgers...)
 	require.Contains(t, g.shell(g.replay).ok(), "Left out: 0.")
 	g.load()
 

@@ -76,7 +76,7 @@ func (r restoreResult) Print(w io.Writer) {
 		r.File, r.End.Time.Format(time.RFC3339), r.End.Hash, r.Replayed, r.LeftOut)
 	section(w, "Warnings", r.Warnings)
 	section(w, "Carried over from what was left out", r.Carried)
-	section(w, "Waiting for their account, their worker or enough funds", r.Waiting)
+	section(w, "Waiting for their account or worker, or frozen until you enter its fundings again, or fund the prizes that were left out", r.Waiting)
 	section(w, "Enter these again, in order, and fundings under the same ids", r.EnterAgain)
 	section(w, "Do not enter these as they are, since the name is now somebody else's", r.Namesakes)
 	held := "Nothing can be withdrawn"

@@ -29,7 +29,7 @@ func (c Config) archiveDir() string {
 func (s *service) openArchive(cfg Config) (err error) {
 	s.archive, err = archive.Open(archive.Config{
 		FS: vfs.Default, Dir: cfg.archiveDir(), Node: s.name, Key: archive.NewKey(s.secret), Backups: cfg.ArchiveBackups,
-		Freeze: s.freeze, Usage: s.recentUsage,
+		Members: s.memberNames, Freeze: s.freeze, Usage: s.recentUsage,
 	})
 	if s.archiveSharesDisk = !cfg.ArchiveMayShareDisk && isOneDisk(cfg.Dir, cfg.archiveDir()); s.archiveSharesDisk {
 		slog.Warn("the archive is on the disk whose loss it must cover; set ledger.archive to a folder on another", "archive", cfg.archiveDir())
@@ -59,6 +59,13 @@ func (s *service) freeze() *archive.Frozen {
 	state.Head, groups[moneyGroup] = s.machine.FreezeWithHead()
 	state.Head.PlaylistGroups = uint32(s.network.PlaylistGroups)
 	return state
+}
+
+func (s *service) memberNames() (names []string) {
+	for _, m := range s.node.Members() {
+		names = append(names, m.Name)
+	}
+	return names
 }
 
 func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {

@@ -67,24 +67,46 @@ func (s *Set) leadingTo(mark *moneyv1.Mark) *run {
 	return nil
 }
 
-// routeTo walks back from a state until it meets a backup, or a hole.
-func (s *Set) routeTo(mark *moneyv1.Mark) (base *Backup, route []*run) {
+// routeTo walks back from a state until it meets a backup. At a hole it returns nothing.
+func (s *Set) routeTo(mark *moneyv1.Mark) (*Backup, []*run) {
+	var route []*run
 	for {
+		if base := s.newestBackup(func(at *moneyv1.Mark) bool { return isSame(at, mark) }); base != nil {
+			return base, route
+		}
 		r := s.leadingTo(mark)
-		for _, b := range s.Backups {
-			at := b.Head.Moment.Mark
-			onRoute := isSame(at, mark) || r != nil && at.Count < mark.Count && r.passes(at)
-			if onRoute && (base == nil || at.Count > base.Head.Moment.Mark.Count) {
-				base = b
-			}
-		}
 		if r == nil {
+			return nil, nil
+		}
+		route = slices.Insert(route, 0, r)
+		if base := s.newestBackup(func(at *moneyv1.Mark) bool { return at.Count < mark.Count && r.entries.Has(at) }); base != nil {
 			return base, route
 		}
-		if route, mark = slices.Insert(route, 0, r), r.follows; base != nil {
-			return base, route
+		mark = r.follows
+	}
+}
+
+func (s *Set) newestBackup(fits func(*moneyv1.Mark) bool) (newest *Backup) {
+	for _, b := range s.Backups {
+		if at := b.Head.Moment.Mark; fits(at) && (newest == nil || at.Count > newest.Head.Moment.Mark.Count) {
+			newest = b
 		}
 	}
+	return newest
+}
+
+// Unheard returns the nodes that were members at an end, and of which the set has no entries. One of them may have gone further.
+// It reports false if the end is only a backup, which says nothing of what came after it.
+func (s *Set) Unheard(end *End) (nodes []string, known bool) {
+	for _, r := range s.runs {
+		if isSame(r.end.Mark, end.Mark) {
+			nodes, known = append(nodes, r.members...), true
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node string) bool {
+		return slices.ContainsFunc(s.runs, func(r *run) bool { return r.node == node })
+	}), known
 }
 
 // Replay takes a machine from the end's Base to the end itself, and checks that by the hash.

@@ -125,15 +125,20 @@ func (w *partWriter) flush() (err error) {
 // prune keeps the newest backups, and the entries from the oldest of them on. No clock has a say.
 func (f *folder) prune() error {
 	names, files, err := f.list()
-	backups, reachesBack := 0, false
-	for _, name := range slices.Backward(names) {
-		switch file := files[name]; {
-		case backups < f.Backups && file.kind == backupKind && !file.draft:
-			backups++
-		case backups < f.Backups:
-		case !reachesBack && file.kind == entriesKind:
-			reachesBack = true // This one was open when the oldest backup was made.
-		default:
+	// newestBefore returns the place of the last file of a kind before another place, or -1.
+	newestBefore := func(place int, kind string) int {
+		for place--; place >= 0 && (files[names[place]].kind != kind || files[names[place]].draft); {
+			place--
+		}
+		return place
+	}
+	oldestBackup := len(names)
+	for range f.Backups {
+		oldestBackup = newestBefore(oldestBackup, backupKind)
+	}
+	openThen := newestBefore(oldestBackup, entriesKind)
+	for place, name := range names[:max(oldestBackup, 0)] {
+		if place != openThen {
 			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Dir, name)))
 		}
 	}

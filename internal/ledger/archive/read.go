@@ -7,6 +7,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -36,7 +37,10 @@ type Backup struct {
 
 // A run is consecutive entries in one file.
 type run struct {
-	path      string
+	path string
+	// node wrote it, while the ledger had these members.
+	node      string
+	members   []string
 	follows   *moneyv1.Mark
 	end       *moneyv1.Moment
 	entries   money.Spans
@@ -49,10 +53,30 @@ type Decided struct {
 	Mark *moneyv1.Mark
 }
 
-// IsFile reports whether a file has the name of an archive's, and whether that is of the key's network.
-func (k Key) IsFile(name string) (archived, own bool) {
-	n, ok := parseName(name)
-	return ok && !n.draft, n.network == k.network
+// A Kind is what a file's name says of it.
+type Kind int
+
+// The kinds. A file that is Renamed began as one of the network's, but a copy has compressed it or changed its name.
+const (
+	Unrelated Kind = iota
+	Own
+	Renamed
+	OfAnotherNetwork
+)
+
+// KindOf takes a draft for Unrelated.
+func (k Key) KindOf(name string) Kind {
+	switch n, ok := parseName(name); {
+	case ok && n.draft:
+		return Unrelated
+	case ok && n.network == k.network:
+		return Own
+	case ok:
+		return OfAnotherNetwork
+	case strings.Contains(strings.ToLower(name), k.network+"-"):
+		return Renamed
+	}
+	return Unrelated
 }
 
 // Read checks every byte of the files, and keeps an index of them.
@@ -103,10 +127,11 @@ func (s *Set) indexBackup(path string) error {
 
 func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 	if len(s.runs) == 0 || !bytes.Equal(s.runs[len(s.runs)-1].end.Mark.Hash, b.Follows.GetHash()) {
-		s.runs = append(s.runs, &run{path: path, follows: b.Follows})
+		name, _ := parseName(s.fs.PathBase(path))
+		s.runs = append(s.runs, &run{path: path, node: name.node, follows: b.Follows})
 	}
 	r := s.runs[len(s.runs)-1]
-	r.end = b.End
+	r.end, r.members = b.End, b.Members
 	for i, entry := range b.Entries {
 		count := b.Follows.GetCount() + uint64(i) + 1
 		r.entries = r.entries.With(entry.Leadership, count)

@@ -41,6 +41,8 @@ type Config struct {
 	Backups int
 	// Freeze returns nil while the node has no state to back up.
 	Freeze func() *Frozen
+	// Members returns the names of the ledger's nodes.
+	Members func() []string
 	// Usage returns each channel's totals for its newest hours.
 	Usage func() []*moneyv1.Batch_Usage
 }
@@ -58,12 +60,13 @@ type Writer struct {
 	// These wake the two goroutines that use the disk.
 	entriesDue, backupDue chan struct{}
 	backupEvery           time.Duration
+	// Only the goroutine that writes entries uses this.
+	usage []*moneyv1.Batch_Usage
 
 	mu          sync.Mutex
 	queue       []*moneyv1.Batch
 	queuedBytes int
 	delivered   []*moneyv1.Batch_Delivered
-	usage       []*moneyv1.Batch_Usage
 	// newest is the state after the last entry that was appended.
 	newest *moneyv1.Moment
 	chain  *chain
@@ -249,6 +252,10 @@ func (w *Writer) flush(file *entriesFile) error {
 	batches, chain := w.take()
 	if len(batches) == 0 {
 		return nil
+	}
+	members := w.Members()
+	for _, batch := range batches {
+		batch.Members = members
 	}
 	err := file.append(batches)
 	w.mu.Lock()

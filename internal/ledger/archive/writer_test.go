@@ -46,6 +46,7 @@ func onNode(t *testing.T, test func(*node)) {
 		var err error
 		n.Writer, err = archive.Open(archive.Config{
 			FS: errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.fault)), Dir: "/archive", Node: "first", Key: n.key, Backups: 3,
+			Members: func() []string { return []string{"first"} },
 			Freeze: func() *archive.Frozen {
 				head, write := n.machine.FreezeWithHead()
 				return &archive.Frozen{Head: head, Groups: []func(io.Writer) error{write}}

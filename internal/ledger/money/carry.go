@@ -40,11 +40,17 @@ func (s *state) operatorConcerned(cmd *moneyv1.Command) *operator {
 	return s.operators[cmp.Or(cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator())]
 }
 
-// accountConcerned returns the account that a transfer or a change of access names, or nil.
+// accountConcerned returns the account that a command names, or nil.
 func (s *state) accountConcerned(cmd *moneyv1.Command) *account {
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:
 		return s.accounts[c.FundAccount.Account]
+	case *moneyv1.Command_SetRateCap:
+		return s.accounts[c.SetRateCap.Account]
+	case *moneyv1.Command_ReviewRefunds:
+		return s.accounts[c.ReviewRefunds.Account]
+	case *moneyv1.Command_CreateChannel:
+		return s.accounts[c.CreateChannel.Account]
 	case *moneyv1.Command_WithdrawFunds:
 		return s.accounts[c.WithdrawFunds.Account]
 	case *moneyv1.Command_UpdateAccount:
@@ -213,7 +219,7 @@ func checkNotFrozen(scope string, frozen uint64) error {
 		return nil
 	}
 	return Refuse(Unmet, "%s is frozen until its funds cover the %d that it withdrew before the ledger was restored; "+
-		"ask the network's staff whether a funding is missing", scope, frozen)
+		"the restore has lost a funding or some prizes, so ask the network's staff to fund it", scope, frozen)
 }
 
 // Waiting returns the carried decisions that the ledger could not make yet.

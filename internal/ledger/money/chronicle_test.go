@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -96,18 +95,6 @@ func (c *chronicle) listen() {
 			}
 		}
 	}
-}
-
-func (c *chronicle) files(suffix string) (paths []string) {
-	for _, folder := range c.folders {
-		names, _ := c.fs.List(folder)
-		for _, name := range slices.Sorted(slices.Values(names)) {
-			if strings.HasSuffix(name, suffix) {
-				paths = append(paths, folder+"/"+name)
-			}
-		}
-	}
-	return paths
 }
 
 // survives reports whether some folders have a whole copy of a step's entry.

@@ -173,7 +173,7 @@ func (m *Machine) Apply(entry []byte) any {
 		m.version = m.format // It may have been proposed just before the version was raised.
 	}
 	follows := m.history.Mark
-	m.extendHistory(cmd.Leadership, entry)
+	m.extendHistory(&cmd, entry)
 	result := m.run(&cmd)
 	if m.hooks.Applied != nil {
 		m.hooks.Applied(follows, &moneyv1.Batch_Entry{Command: entry, Leadership: cmd.Leadership, Decision: result.Decision}, m.moment())

@@ -32,7 +32,8 @@ func BenchmarkRestoringAnHour(b *testing.B) {
 	for i := range 3 {
 		node, err := archive.Open(archive.Config{
 			FS: vfs.Default, Dir: dir, Node: fmt.Sprint("node-", i), Key: archive.NewKey(network), Backups: 1,
-			Usage: func() []*moneyv1.Batch_Usage { return nil },
+			Members: func() []string { return nil },
+			Usage:   func() []*moneyv1.Batch_Usage { return nil },
 			Freeze: func() *archive.Frozen {
 				head, write := w.m.FreezeWithHead()
 				head.PlaylistGroups = 1

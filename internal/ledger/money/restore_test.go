@@ -310,7 +310,7 @@ func TestANamesakeGetsNothingOfALeftOutAccount(t *testing.T) {
 		out := s.restore(s.hash())
 		require.True(t, proto.Equal(want, s.account("sport")), "%v", s.account("sport"))
 		require.Equal(t, key("second"), s.channel("match").StreamKeyHash)
-		require.Len(t, out.Namesakes, 2, "the funding and the withdrawal")
+		require.Len(t, out.Namesakes, 3, "the funding, the channel and the withdrawal")
 		require.Empty(t, out.Carried)
 	})
 }
@@ -381,6 +381,39 @@ func TestTwoRestoresOfABackupDifferWhenTheClockIsBehind(t *testing.T) {
 			require.NotContains(t, lives, s.inspect().RestoredUnixMs)
 			lives[s.inspect().RestoredUnixMs] = true
 		}
+	})
+}
+
+// Each of these looks like a ledger that simply ended there.
+func TestARestoreThatMayLackTheNewestEntriesSaysSoAndPauses(t *testing.T) {
+	for warning, spoil := range map[string]func(*saga, []string){
+		"no entries of node-1, node-2": func(s *saga, _ []string) { s.folders = s.folders[:1] },
+		"was not read":                 func(s *saga, entries []string) { require.NoError(t, s.fs.Rename(entries[0], entries[0]+".gz")) },
+		"the end is a backup": func(s *saga, entries []string) {
+			for _, path := range entries {
+				require.NoError(t, s.fs.Remove(path))
+			}
+		},
+	} {
+		inSaga(t, func(s *saga) {
+			s.settle()
+			s.stop()
+			spoil(s, s.files(".entries"))
+			out, err := s.replay("")
+			require.NoError(s, err)
+			require.True(s, out.Paused)
+			require.Contains(s, out.Warnings[0], warning)
+		})
+	}
+}
+
+func TestABranchThatBeganWithARestoreIsLeftOutWithNoWordOfAHole(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		original := twinOf(t, s.m)
+		s.restore("")
+		s.run(original)
+		s.advance(1)
+		require.Empty(t, s.restore(s.hash()).Warnings)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -77,7 +78,8 @@ func (s *saga) run(m *money.Machine) {
 	for i, folder := range s.folders {
 		w, err := archive.Open(archive.Config{
 			FS: s.fs, Dir: folder, Node: fmt.Sprint("node-", i), Key: archive.NewKey(s.network), Backups: 4,
-			Freeze: func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() []*moneyv1.Batch_Usage { return nil },
+			Members: func() []string { return []string{"node-0", "node-1", "node-2"} },
+			Freeze:  func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() []*moneyv1.Batch_Usage { return nil },
 		})
 		require.NoError(s, err)
 		running.Go(func() { require.NoError(s, w.Run(ctx)) })
@@ -106,6 +108,18 @@ func (s *saga) freeze(m *money.Machine, node int) *archive.Frozen {
 	head, write := m.FreezeWithHead()
 	head.PlaylistGroups = 1
 	return &archive.Frozen{Head: head, Groups: []func(io.Writer) error{write, playlist.NewMachine().Freeze()}}
+}
+
+func (s *saga) files(suffix string) (paths []string) {
+	for _, folder := range s.folders {
+		names, _ := s.fs.List(folder)
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasSuffix(name, suffix) {
+				paths = append(paths, folder+"/"+name)
+			}
+		}
+	}
+	return paths
 }
 
 // settle returns once the nodes have written all that they will.

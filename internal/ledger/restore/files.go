@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -12,7 +13,7 @@ import (
 
 // files is a request's paths, by kind.
 type files struct {
-	archives []string
+	archives, renamed []string
 	// backups are those that staff took with `ledger backup`.
 	backups []*archive.Backup
 	// These are from before there were archives.
@@ -35,44 +36,38 @@ func (f *files) add(r Request, path string) error {
 	if err != nil {
 		return err
 	}
-	own, foreign, err := search(r, path)
-	switch {
-	case err != nil:
+	found := map[archive.Kind][]string{}
+	if err := search(r, path, found); err != nil {
 		return err
-	case len(own) > 0:
-		f.archives = append(f.archives, own...)
-	case foreign:
+	}
+	f.archives, f.renamed = append(f.archives, found[archive.Own]...), append(f.renamed, found[archive.Renamed]...)
+	switch {
+	case len(found[archive.Own])+len(found[archive.Renamed]) > 0:
+		return nil
+	case len(found[archive.OfAnotherNetwork]) > 0:
 		return fmt.Errorf("%s is the archive of another network; check the network's secret key", path)
 	case info.IsDir():
 		return fmt.Errorf("%s has no archive; give the folder at ledger.archive, or an earlier release's backup and change logs as files", path)
-	default:
-		return f.addOther(r, path)
 	}
-	return nil
+	return f.addOther(r, path)
 }
 
-// search returns the network's archive files at or under a path, and reports whether another network has any.
-func search(r Request, path string) (own []string, foreign bool, err error) {
-	if archived, ours := archive.NewKey(r.Network).IsFile(r.FS.PathBase(path)); archived && ours {
-		return []string{path}, false, nil
-	} else if archived {
-		return nil, true, nil
-	}
-	if info, err := r.FS.Stat(path); err != nil || !info.IsDir() {
-		return nil, false, err
+// search adds the files at or under a path to found.
+func search(r Request, path string, found map[archive.Kind][]string) error {
+	info, err := r.FS.Stat(path)
+	if err != nil || !info.IsDir() { // A link that leads nowhere is judged by its name too.
+		kind := archive.NewKey(r.Network).KindOf(r.FS.PathBase(path))
+		found[kind] = append(found[kind], path)
+		return nil //nolint:nilerr // If it is needed, reading it fails.
 	}
 	if r.FS.PathBase(path) == "lost+found" { // Only root can read that of a mounted disk.
-		return nil, false, nil
+		return nil
 	}
 	names, err := r.FS.List(path)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		more, other, err := search(r, r.FS.PathJoin(path, name))
-		if err != nil {
-			return nil, false, err
-		}
-		own, foreign = append(own, more...), foreign || other
+		err = cmp.Or(err, search(r, r.FS.PathJoin(path, name), found))
 	}
-	return own, foreign, err
+	return err
 }
 
 // addOther takes a backup or a change log.

@@ -101,6 +101,9 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	for _, path := range set.Damaged {
 		warnings = append(warnings, path+" is damaged, and only the rest of it was used")
 	}
+	for _, path := range files.renamed {
+		warnings = append(warnings, path+" was not read; unpack it, or give it back the name that the node gave it")
+	}
 	stop := func(cause string) error { return &Stopped{cause, describeAll(ends), warnings} }
 	end, err := choose(ends, r.To)
 	if err != nil {
@@ -118,20 +121,30 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
-	for _, last := range left.Holes {
-		warnings = append(warnings, fmt.Sprintf("no file has entry %d of what is left out, or some before it; check your own records for withdrawals and bans from then", last))
-	}
-	out := newOutcome(describe(end), warnings)
+	out := newOutcome(describe(end), append(warnings, doubts(set, end, left)...))
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
-	// A backup that staff took says nothing of what came after it.
-	whole := len(left.Entries)+len(warnings) == 0 && slices.Contains(files.archives, end.Path)
-	found := &moneyv1.Replay{Whole: whole, NewestLife: set.NewestLife(), LeftOut: left.Entries}
+	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestLife(), LeftOut: left.Entries}
 	for _, d := range left.Decisions {
 		if !isOutdated(d, set, history) {
 			out.sort(ledger, found, d.Decision)
 		}
 	}
 	return out, out.finish(ledger, found)
+}
+
+// doubts says why the files may lack entries that the ledger had confirmed.
+func doubts(set *archive.Set, end *archive.End, left archive.LeftOut) (all []string) {
+	switch unheard, known := set.Unheard(end); {
+	case !known:
+		all = append(all, "the end is a backup, and no file of entries says what came after it")
+	case len(unheard) > 0:
+		all = append(all, "the files have no entries of "+strings.Join(unheard, ", ")+", which may have confirmed later changes; add them if they are left")
+	}
+	for _, hole := range left.Holes {
+		all = append(all, fmt.Sprintf("no file has entries %d to %d of what is left out, and more may be missing before them; "+
+			"check your own records for withdrawals and bans", hole.First, hole.Last))
+	}
+	return all
 }
 
 func newOutcome(end End, warnings []string) *Outcome {
@@ -178,11 +191,13 @@ func describeAll(ends []*archive.End) []End {
 // isOutdated reports whether a left-out decision sets a key in whose place the ledger has a later one.
 func isOutdated(d archive.Decided, set *archive.Set, history *moneyv1.History) bool {
 	cmd := money.CommandOf(d.Decision)
-	if update := cmd.GetUpdateChannel(); keySetBy(cmd) == "" || update.GetSuspended() || update.GetDelete() || cmd.GetCreateChannel() != nil {
+	// These are never outdated: the first is only listed, and the others also shut somebody out.
+	if cmd.GetCreateChannel() != nil || cmd.GetUpdateChannel().GetSuspended() || cmd.GetUpdateChannel().GetDelete() {
 		return false
 	}
-	return slices.ContainsFunc(set.DecidedLater(history, d.Mark), func(later archive.Decided) bool {
-		return keySetBy(money.CommandOf(later.Decision)) == keySetBy(cmd)
+	key := keySetBy(cmd)
+	return key != "" && slices.ContainsFunc(set.DecidedLater(history, d.Mark), func(later archive.Decided) bool {
+		return keySetBy(money.CommandOf(later.Decision)) == key
 	})
 }
 

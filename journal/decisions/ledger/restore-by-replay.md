@@ -44,6 +44,8 @@ So each command has the id of its leadership, and the state keeps which counts e
 
 ## Wrong guesses
 
+- I took any one archive for whole. A later test paused a follower over a withdrawal, lost the other two machines, and got the money back with no warning. Only the leader's archive is awaited, and nobody knows who led last. So each frame names the members, and a restore that lacks one's entries warns and pauses.
+- Files were found by name, and others ignored. Compressing them all left a backup that passed for whole. A renamed file, and an end that is only a backup, now warn and pause too.
 - The webhook's progress was to be applied offline with no other change. `TestEveryBroadcastGetsOneEndThroughARestore` then saw a second end. A broadcast that has ended is marked as silent for 12 s, and the test's group was younger than that. The old test had slept through it. The restore now moves such a clock on.
 - A first test of the writer expected two files once `Await` had returned. There was one: the backup had been written first, and it alone restores the entry.
 
@@ -70,6 +72,6 @@ Logs of released builds hold `Redo` commands, and their states count the lines o
 
 ## What it cannot do
 
-- An archive that is stale looks whole. Only the printed time shows it, which is why withdrawals wait for `release`.
+- Copies of all archives that are stale look whole. Only the printed time shows it, which is why withdrawals wait for `release`.
 - A withdrawal or a ban that no file has is unknown. The restore names the hole.
 - Prizes in left-out entries are lost. An operator who had withdrawn them is frozen until it has earned that much again, or staff fund it.

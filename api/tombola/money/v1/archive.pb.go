@@ -25,12 +25,14 @@ const (
 
 // A Batch is what a node applied between two syncs of its archive. It can be used without the rest of its file.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Follows       *Mark                  `protobuf:"bytes,1,opt,name=follows,proto3" json:"follows,omitempty"`
-	Entries       []*Batch_Entry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	End           *Moment                `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Delivered     []*Batch_Delivered     `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
-	Usage         []*Batch_Usage         `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Follows   *Mark                  `protobuf:"bytes,1,opt,name=follows,proto3" json:"follows,omitempty"`
+	Entries   []*Batch_Entry         `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	End       *Moment                `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Delivered []*Batch_Delivered     `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
+	Usage     []*Batch_Usage         `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
+	// The names of the ledger's nodes. Only the leader's archive is sure to have the newest entries.
+	Members       []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -96,6 +98,13 @@ func (x *Batch) GetDelivered() []*Batch_Delivered {
 func (x *Batch) GetUsage() []*Batch_Usage {
 	if x != nil {
 		return x.Usage
+	}
+	return nil
+}
+
+func (x *Batch) GetMembers() []string {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -514,13 +523,14 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\x81\x05\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\x9b\x05\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x18.tombola.money.v1.MomentR\x03end\x12?\n" +
 	"\tdelivered\x18\x04 \x03(\v2!.tombola.money.v1.Batch.DeliveredR\tdelivered\x123\n" +
-	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x1ay\n" +
+	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x12\x18\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +

@@ -31,7 +31,9 @@ type Mark struct {
 	// As in the entry's Command.
 	Leadership uint64 `protobuf:"fixed64,2,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	// Covers that entry and all before it.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// `tombola ledger restore` applied the entry, so no archive has it.
+	Offline       bool `protobuf:"varint,4,opt,name=offline,proto3" json:"offline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Mark) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *Mark) GetOffline() bool {
+	if x != nil {
+		return x.Offline
+	}
+	return false
 }
 
 // A Span is consecutive entries of one leadership, by their counts.
@@ -413,13 +422,14 @@ var File_tombola_money_v1_history_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\"P\n" +
+	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\"j\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x02 \x01(\x06R\n" +
 	"leadership\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"P\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x18\n" +
+	"\aoffline\x18\x04 \x01(\bR\aoffline\"P\n" +
 	"\x04Span\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
