@@ -54,7 +54,7 @@ func TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst(t *testing.T) {
 	crashing := broadcast("alpha", "fast", "s=640x360:r=60", n.Gateways[0])
 	broadcast("omega", long, "s=640x360:r=15", n.Gateways[2])
 	p := page{t, openBrowser(t, n.startConsole())}
-	p.shows("#rows", "^alpha fast live .* omega w+ live")
+	p.shows("#rows", "^alpha live fast .* omega live w+")
 	const stateIsOnScreen = `[...document.querySelectorAll("#rows .pill")].every((pill) => pill.getBoundingClientRect().right <= innerWidth)`
 	for _, width := range []int64{360, 800, 1280} {
 		p.do(chromedp.EmulateViewport(width, 900))
@@ -68,7 +68,7 @@ func TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst(t *testing.T) {
 	p.openTable("channels")
 	p.eval(`document.querySelector('a[href="#channel=alpha"]').focus()`)
 	n.Gateways[2].Kill()
-	p.shows("#rows", "^omega w+ gateway lost")
+	p.shows("#rows", "^omega gateway lost w+")
 	require.Equal(t, "#channel=alpha", p.eval("document.activeElement.hash"), "the focus must follow its row")
 	p.eval(`location.hash = "channel=omega"`)
 	p.shows("#channel-alerts", "^The gateway that had its encoder has failed: gateway-3")

@@ -28,7 +28,7 @@ func TestConsoleNamesAGatewayThatWasPausedAndBlamesNoEncoder(t *testing.T) {
 	table, channel := page{t, openBrowser(t, link)}, page{t, openBrowser(t, link)}
 	channel.click(`a[href="#channel=impatient"]`)
 	channel.shows("#channel-tiles", "^Source 160×90")
-	table.shows("#rows", `^impatient demo live [1-9].* steady demo live [1-9]`)
+	table.shows("#rows", `^impatient live demo [1-9].* steady live demo [1-9]`)
 	const blame = "encoder broke off|input has gaps|uplink stalls|its uplink|encoder has stopped|whether it crashed|no worker made"
 	blamed := []func() string{table.record(blame), channel.record(blame)}
 
@@ -37,7 +37,7 @@ func TestConsoleNamesAGatewayThatWasPausedAndBlamesNoEncoder(t *testing.T) {
 	impatient.Kill() // As one does whose writes time out.
 	n.Gateways[0].Resume()
 	table.shows("#alert", "gateway-1 was paused")
-	table.shows("#rows", "impatient demo gateway paused")
+	table.shows("#rows", "impatient gateway paused demo")
 	channel.shows("#channel-alerts", `^Its gateway, gateway-1, was paused or had no CPU for 2\d s`)
 	resumedAt := time.Now()
 	eventually(t, "the steady encoder to be on air still", func() bool {

@@ -38,7 +38,7 @@ func TestConsoleExplainsEachTroubleOnAPhoneAndByKeyboard(t *testing.T) {
 	p.shows("#alert", "No referee is connected to any gateway. A cheat cannot be convicted")
 	p.shows("#alert", "The ledger is one failure from stopping: ledger-3 is not serving")
 	p.shows("#state", "^At risk$") // The accounts' troubles are not the network's.
-	p.shows("#rows", "slow demo uplink stalls")
+	p.shows("#rows", "slow uplink stalls demo")
 	require.Equal(t, "360", p.eval(width))
 
 	p.do(chromedp.SendKeys(chromedp.CSS(`a[href="#channel=slow"]`), kb.Enter))

@@ -50,7 +50,7 @@ func TestConsoleWorksBehindAnHTTPSProxy(t *testing.T) {
 	require.True(t, strings.HasPrefix(link, base+"/#token="), link)
 
 	p := page{t, openBrowser(t, link, chromedp.Flag("ignore-certificate-errors", true), chromedp.Flag("host-resolver-rules", "MAP *.test 127.0.0.1"), chromedp.Flag("no-proxy-server", true))}
-	p.shows("#rows", "^news demo off air")
+	p.shows("#rows", "^news off air demo")
 	require.Equal(t, base+"/", p.eval("location.href + document.cookie"))
 	p.click(`a[href="#channel=news"]`)
 	p.shows("#channel-alerts", "It is off air")
@@ -70,7 +70,7 @@ func TestConsoleFollowsLinksToTheRightRowsAndDoesNotGuess(t *testing.T) {
 	p := page{t, openBrowser(t, link)}
 	p.openTable("accounts")
 	p.click(`#rows a[title="news"]`)
-	p.shows("#rows", "^weather news off air 0 0 0 Watch ↗$")
+	p.shows("#rows", "^weather off air news 0 0 0 Watch ↗$")
 	p.openTable("operators")
 	p.click(`#rows a[title="active"]`)
 	p.shows("#rows", `^Nothing matches "active"$`)

@@ -4,6 +4,10 @@ export const unknown = "–";
 /** @param {number | bigint} n */
 export const whole = (n) => n.toLocaleString("en", { maximumFractionDigits: 0 });
 
+/** For a tile, which has room for about eight digits. @param {number | bigint} n */
+export const brief = (n) =>
+  n < 1e6 ? whole(n) : n.toLocaleString("en", { notation: "compact", maximumFractionDigits: 2 });
+
 /** @param {number} n */
 export const decimal = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 100 ? 1 : 0 });
 

@@ -2,7 +2,7 @@
 /** @import { Overview } from "./api.js" */
 import { Chart } from "./chart.js";
 import { element, html, patch } from "./dom.js";
-import { decimal, unknown, wait, whole } from "./format.js";
+import { brief, decimal, unknown, wait, whole } from "./format.js";
 
 const charts = [
   new Chart({
@@ -91,7 +91,7 @@ export function showOverview(o, span) {
     ifKnown(
       !o.trouble,
       "Network's fund",
-      whole(totals.fund_balance),
+      brief(totals.fund_balance),
       totals.owed ? `owes ${whole(totals.owed)}, ${whole(totals.unapproved)} to approve` : "owes nothing",
       totals.owed > totals.unapproved ? "gold" : "",
     ),

@@ -140,8 +140,8 @@ export const tables = {
     search: "channel, account or trouble",
     columns: [
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
-      { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },
       { title: "State", sort: "live", cell: channelState },
+      { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },
       number("Next position", "next_position"),
       number("In playlist", "listed"),
       number("Gaps", "gaps", "bad"),
