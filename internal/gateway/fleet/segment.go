@@ -138,8 +138,6 @@ func (f *Fleet) Cause(seg *Segment) string {
 	switch load, lines := f.Load(), f.LineTrouble(); {
 	case seg.Failure != "":
 		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
-	case seg.HeldBack:
-		return "the gateway could not list this channel's last paid segment, so it did not buy this segment"
 	case seg.NoChecker:
 		return "its jobs must be checked, and the gateway has neither a referee nor a second operator's worker to do that"
 	case lines != "":

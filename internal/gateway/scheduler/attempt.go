@@ -201,7 +201,6 @@ func (s *Scheduler) feed(a *attempt) {
 		s.noteQueue(a)
 		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
-		s.buy(seg)
 		a.sent(s.now, seg.input, true)
 		s.noteQueue(a)
 		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)

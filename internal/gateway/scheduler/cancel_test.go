@@ -196,7 +196,6 @@ func TestLateResultWithNothingToBeComparedWithIsSampled(t *testing.T) {
 	tries := 0
 	for ; w.Counts.FoundWrong == 0 && tries < 200; tries++ {
 		w.everyWorker(func(f *fakeWorker) { f.failures, f.ejectedUntil = 0, time.Time{} })
-		w.channelOf("channel0").listedAt = w.clock
 		o := w.whole(0)
 		holder, task := w.holder(o)
 		w.until(t, func() bool { return o.done })

@@ -16,7 +16,6 @@ const established = math.MaxInt32 + 1
 // A channel is what the scheduler remembers from one segment to the next.
 type channel struct {
 	pace
-	record
 	name string
 	// Its first segment came at since, and its last one says that it is on air until onAirUntil.
 	since, onAirUntil time.Time

@@ -77,8 +77,6 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
 		return false
-	} else if s.holdsBack(seg) {
-		return false
 	}
 	from := 0
 	if why == purposeFirst {

@@ -127,7 +127,6 @@ type Scheduler struct {
 
 	planner
 	caps
-	breaker
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
@@ -168,7 +167,6 @@ func (s *Scheduler) Tick() {
 		s.plannedAt = now
 		s.plan()
 	}
-	s.watchPurchases()
 	s.pump()
 	for _, seg := range s.segments {
 		if seg.stage == ended {
@@ -215,7 +213,6 @@ func (s *Scheduler) sweep() {
 	s.payDebts(false)
 	s.coverDebts()
 	s.findUsualCapacity()
-	s.shortenRests()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()

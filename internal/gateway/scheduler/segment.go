@@ -75,8 +75,8 @@ type Segment struct {
 	Attempts []Trace
 	// Failure is the last reason that a worker gave for failing on it.
 	Failure string
-	// HeldBack says that it was not bought, since its channel's breaker had tripped. NoChecker says that nobody could have checked it.
-	HeldBack, NoChecker bool
+	// NoChecker says that nobody could have checked it.
+	NoChecker bool
 
 	stage stage
 	// began orders the segments that wait. A newcomer's is put back.
@@ -94,9 +94,6 @@ type Segment struct {
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
-	// boughtAt is when its trailer first left, or zero. probe says that its channel's breaker had tripped by then.
-	submittedAt, boughtAt time.Time
-	probe                 bool
 	// checksAll says that every job of it was to be checked from the start.
 	checksAll bool
 	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
@@ -129,7 +126,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	if seg.Newcomer {
 		seg.began = seg.began.Add(lateAfter)
 	}
-	seg.submittedAt, seg.checksAll = s.now, seg.Resent || s.now.Before(c.checkUntil)
+	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
 	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
 		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], check: seg.checksAll}
@@ -158,7 +155,6 @@ func (s *Scheduler) Input(seg *Segment, input segment.Prefix) {
 func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
 	if seg.stage == arriving {
 		seg.stage, seg.trailer, seg.unwanted = ended, trailer, !wanted
-		s.reconsider(seg)
 		s.Input(seg, input)
 		s.advance(seg)
 	}
@@ -190,18 +186,12 @@ func (s *Scheduler) Damaged(seg *Segment) {
 func (s *Scheduler) Listed(seg *Segment) {
 	seg.stage = listed
 	seg.markFetchable()
-	if len(seg.Outputs) > 0 {
-		s.noteListing(seg)
-	} else {
-		s.noteGap(seg) // Only what needs no worker was listed.
-	}
 }
 
 // Unlisted says that the segment has become a gap.
 func (s *Scheduler) Unlisted(seg *Segment) {
 	seg.gap = true
 	seg.markUnfetchable()
-	s.noteGap(seg)
 }
 
 func (seg *Segment) markUnfetchable() {

@@ -2,11 +2,97 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
+
+// A ledger decides segments that are done in turn, and takes a time over each. One that it reaches too late is a gap.
+type ledger struct {
+	*world
+	each   time.Duration
+	freeAt time.Time
+	queue  []*outcome
+}
+
+func withLedger(w *world) *ledger {
+	l := &ledger{world: w}
+	w.decide = func(o *outcome) { l.queue = append(l.queue, o) }
+	w.everyTick = func() {
+		l.queue = slices.DeleteFunc(l.queue, func(o *outcome) bool {
+			switch {
+			case len(o.Outputs) == 0 || o.age(w.clock) >= gapAfter:
+				w.lose(o.Segment)
+			case l.each < gapAfter && !w.clock.Before(l.freeAt):
+				w.list(o.Segment)
+				l.freeAt = w.clock.Add(l.each)
+			default:
+				return false
+			}
+			return true
+		})
+	}
+	return l
+}
+
+// listAfter lists every segment that long after its end.
+func (w *world) listAfter(wait time.Duration) {
+	var queue []*outcome
+	w.decide = func(o *outcome) { queue = append(queue, o) }
+	w.everyTick = func() {
+		queue = slices.DeleteFunc(queue, func(o *outcome) bool {
+			due := o.age(w.clock) >= wait
+			if due {
+				w.list(o.Segment)
+			}
+			return due
+		})
+	}
+}
+
+// paidGaps counts the segments that are gaps, though a ticket of theirs stands.
+func paidGaps(all []*outcome) (paid int) {
+	for _, o := range all {
+		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(func(t *task) bool { return t.pay != nil }) }) {
+			paid++
+		}
+	}
+	return paid
+}
+
+func listedWhole(all []*outcome) (whole int) {
+	for _, o := range all {
+		if o.stage == listed && len(o.Outputs) == len(o.Ladder) {
+			whole++
+		}
+	}
+	return whole
+}
+
+// chargedGaps is paidGaps for the tickets that an account bears.
+func chargedGaps(all []*outcome) (charged int) {
+	for _, o := range all {
+		bears := func(t *task) bool { return t.pay != nil && o.world.charges[t.pay] != v1.Book_CHARGE_OPEN }
+		if o.gap && slices.ContainsFunc(o.jobs, func(j *job) bool { return j.has(bears) }) {
+			charged++
+		}
+	}
+	return charged
+}
+
+func TestTroubleInWhichSomeSegmentsAreListedStopsCostingGaps(t *testing.T) {
+	t.Parallel()
+	const channels = 40
+	w := warm(t, 20)
+	withLedger(w).each = 4 * segmentTime / channels
+	all := w.load(channels, 80*time.Second)
+	require.Positive(t, paidGaps(all), "workers are paid for gaps")
+	require.Zero(t, chargedGaps(all))
+}
 
 // A trouble lasts for 140 s, under the channels of four accounts. The ledger takes a time over each listing.
 type trouble struct {
@@ -14,11 +100,7 @@ type trouble struct {
 	arrival string
 }
 
-const (
-	troubledChannels = 40
-	// mostAtOnset is twice the segments that are in flight.
-	mostAtOnset = 2 * troubledChannels * int(gapAfter/segmentTime)
-)
+const troubledChannels = 40
 
 func eachTrouble(t *testing.T, test func(*testing.T, trouble)) {
 	for name, each := range map[string]time.Duration{"nothing is listed": time.Hour, "a quarter can be": 4 * segmentTime / troubledChannels} {
@@ -31,7 +113,7 @@ func eachTrouble(t *testing.T, test func(*testing.T, trouble)) {
 	}
 }
 
-// play returns the segments of the first 20 s, of the rest, and of 20 s that begin 27 s after the end.
+// play returns the segments of the first 20 s, of the rest, and of the 20 s after the end.
 func (tr trouble) play(t *testing.T) (onset, rest, after []*outcome) {
 	w, sent := warm(t, 20), 0
 	submit := func(channel int, _ ...func(*outcome)) *outcome {
@@ -48,31 +130,20 @@ func (tr trouble) play(t *testing.T) (onset, rest, after []*outcome) {
 	onset = w.offer(troubledChannels, 20*time.Second, submit)
 	rest = w.offer(troubledChannels, 2*time.Minute, submit)
 	l.each = 0
-	w.offer(troubledChannels, 15*time.Second+2*gapAfter, submit)
 	after = w.offer(troubledChannels, 20*time.Second, submit)
 	w.run(segmentTime + gapAfter)
 	return onset, rest, after
 }
 
-func TestLastingTroubleListsWhatItCanAndLeavesNoChannelHeldBack(t *testing.T) {
+func TestLastingTroubleCostsAnAccountNoGapAndHoldsNoChannelBack(t *testing.T) {
 	t.Parallel()
 	eachTrouble(t, func(t *testing.T, tr trouble) {
 		onset, rest, after := tr.play(t)
-		if tr != (trouble{time.Hour, "new channels"}) {
-			require.LessOrEqual(t, paidGaps(onset), mostAtOnset)
-		}
+		require.Positive(t, paidGaps(onset), "workers are paid for gaps")
+		require.Zero(t, chargedGaps(onset)+chargedGaps(rest))
 		if tr.each < gapAfter {
 			require.Greater(t, listedWhole(rest), len(rest)/8, "it still lists half of what it can")
 		}
 		require.Equal(t, len(after), listedWhole(after))
-	})
-}
-
-func TestLastingTroubleCostsAnAccountNoGap(t *testing.T) {
-	t.Parallel()
-	eachTrouble(t, func(t *testing.T, tr trouble) {
-		onset, rest, _ := tr.play(t)
-		require.Positive(t, paidGaps(onset), "workers are paid for gaps")
-		require.Zero(t, chargedGaps(onset)+chargedGaps(rest))
 	})
 }
