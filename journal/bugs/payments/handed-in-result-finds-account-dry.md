@@ -1,5 +1,7 @@
 # A result that was handed in late went unpaid if its account had run dry
 
+Replaced in part by [the network's fund](../../decisions/payments/fund.md).
+
 **Found by** a model's reading of [the handing in of results](silent-worker-loses-pay.md), and then shown on real processes.
 
 **How it showed.** A proxy held a worker's bytes for 45 s, just as it delivered four results. The account's owner withdrew everything meanwhile. The worker handed in jobs priced 64, and was paid nothing.

@@ -40,4 +40,4 @@ The allowance pays honest workers beyond that, and bounds a copier at a twentiet
 **Bound.** A worker that owes a gateway an answer gets no more work from it. So one stall puts at risk only the tasks that the worker then held. Each is paid after 20 more results in time, which takes 4 s at 5 jobs a second from that gateway.
 They are lost if the worker leaves first, the gateway stops, or the account is dry.
 
-**Tests.** `TestResultThatCrossesItsCancelBeforeTheListingCountsTowardTheTwenty`, in the scheduler. `TestHonestResultAfterItsListingIsPaidThoughItsWorkerGivesNoMore` is marked as expected to fail.
+**Tests.** `TestResultThatCrossesItsCancelBeforeTheListingCountsTowardTheTwenty`, in the scheduler. `TestResultAfterItsListingIsNotPaidIfItsWorkerGivesNoMore` asserts the limit, which the manual states.

@@ -1,5 +1,7 @@
 # Work that is paid for can become a gap
 
+Replaced in part by [the network's fund](../../decisions/payments/fund.md).
+
 **Found by** the lab, on starved machines and collapsed links, and shown by a model-run check of clients' histories.
 
 **How it shows.** A gateway's link drops to 5 Mbit/s under 12 channels. In two runs of three the gateways bought 144 and 272 more than the 8,384 that was listed, which is two to four segments. A ledger that pauses, or a machine that starves, does the same to the segments then in flight.

@@ -1,5 +1,7 @@
 # A starved link is taken for a silent sender
 
+Replaced in part by [the network's fund](../../decisions/payments/fund.md).
+
 **Found by** the lab's audit, in two of four runs that had too few cores. It is open.
 
 **How it shows.** A segment's bytes are held up for over 3.65 s on their way to the gateway. The gateway closes the source, and the broadcaster pays for what its workers had. When the rest comes, all of it is bought again.

@@ -1,5 +1,7 @@
 # An upload was bought twice when its gateway paused
 
+Replaced in part by [the network's fund](../../decisions/payments/fund.md).
+
 **Found by** a model-run check of clients' histories, once, after a pause of 4.5 s. It showed again in one of two more runs, and was traced from that record.
 
 **How it showed.** An encoder gave up on a paused gateway after 2.5 s, and sent the upload to another. The first woke 0.24 s later, read the request that had lain in its socket, opened the position and bought it.
