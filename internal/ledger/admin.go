@@ -65,10 +65,6 @@ func (s *service) Backup(ctx context.Context, r *pb.BackupRequest) (*pb.BackupRe
 	return &pb.BackupResponse{Backup: backup}, err
 }
 
-func (s *service) Redo(context.Context, *pb.RedoRequest) (*pb.RedoResponse, error) {
-	return nil, money.Refuse(money.Unmet, "nothing is redone any more; run `tombola ledger restore`")
-}
-
 func (s *service) ReleaseWithdrawals(ctx context.Context, r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {
 	return change[*pb.ReleaseWithdrawalsResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReleaseWithdrawals{ReleaseWithdrawals: r}})
 }

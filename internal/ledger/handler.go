@@ -81,7 +81,6 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetVersionsProcedure:        admin,
 	api.LedgerServiceRaiseVersionProcedure:       admin,
 	api.LedgerServiceBackupProcedure:             admin,
-	api.LedgerServiceRedoProcedure:               admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
 	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},

@@ -95,7 +95,6 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"GetVersions":        {"admin", &pb.GetVersionsRequest{}},
 		"RaiseVersion":       {"admin", &pb.RaiseVersionRequest{}},
 		"Backup":             {"admin", &pb.BackupRequest{}},
-		"Redo":               {"admin", &pb.RedoRequest{}},
 		"ReleaseWithdrawals": {"admin", &pb.ReleaseWithdrawalsRequest{}},
 	}
 	require.Len(t, methods, pb.File_tombola_v1_ledger_proto.Services().Get(0).Methods().Len())

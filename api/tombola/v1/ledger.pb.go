@@ -3444,7 +3444,7 @@ func (x *BackupResponse) GetBackup() []byte {
 	return nil
 }
 
-// A Change is a line of a ledger node's change log: something that a restore must not undo.
+// A Change is a line of a released build's change log. It, Life and the messages of a redo serve only to read that build's data.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The restore that it came after, as in SyncResponse.
@@ -4212,7 +4212,7 @@ func (x *LastChange) GetTime() string {
 
 type ReleaseWithdrawalsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Refuse unless the newest RedoRequest since the restore was the last of its redo.
+	// Only in logs from before money format 6: refuse unless a redo has finished.
 	OnlyIfRedone  bool `protobuf:"varint,1,opt,name=only_if_redone,json=onlyIfRedone,proto3" json:"only_if_redone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -6250,7 +6250,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04Node\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05knows\x18\x03 \x01(\rR\x05knows2\xa4\x17\n" +
+	"\x05knows\x18\x03 \x01(\rR\x05knows2\xe9\x16\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6296,8 +6296,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fRemoveMember\x12\x1f.tombola.v1.RemoveMemberRequest\x1a\x13.tombola.v1.Members\x12C\n" +
 	"\vGetVersions\x12\x1e.tombola.v1.GetVersionsRequest\x1a\x14.tombola.v1.Versions\x12E\n" +
 	"\fRaiseVersion\x12\x1f.tombola.v1.RaiseVersionRequest\x1a\x14.tombola.v1.Versions\x12?\n" +
-	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x129\n" +
-	"\x04Redo\x12\x17.tombola.v1.RedoRequest\x1a\x18.tombola.v1.RedoResponse\x12c\n" +
+	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x12c\n" +
 	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
@@ -6568,53 +6567,51 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	59,  // 140: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
 	60,  // 141: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
 	48,  // 142: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	52,  // 143: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 144: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	85,  // 145: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	85,  // 146: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	85,  // 147: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	85,  // 148: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	85,  // 149: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	85,  // 150: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 151: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	107, // 152: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	100, // 153: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	85,  // 154: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	87,  // 155: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	87,  // 156: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 157: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	89,  // 158: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	89,  // 159: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 160: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	89,  // 161: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	90,  // 162: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	90,  // 163: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 164: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	108, // 165: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	93,  // 166: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	93,  // 167: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 168: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	106, // 169: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 170: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 171: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 172: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 173: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 174: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 175: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	91,  // 176: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	91,  // 177: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	97,  // 178: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 179: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 180: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 181: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 182: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	61,  // 183: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	61,  // 184: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	49,  // 185: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	53,  // 186: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 187: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	145, // [145:188] is the sub-list for method output_type
-	102, // [102:145] is the sub-list for method input_type
+	55,  // 143: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	85,  // 144: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	85,  // 145: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	85,  // 146: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	85,  // 147: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	85,  // 148: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	85,  // 149: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 150: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	107, // 151: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	100, // 152: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	85,  // 153: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	87,  // 154: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	87,  // 155: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 156: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	89,  // 157: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	89,  // 158: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 159: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	89,  // 160: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	90,  // 161: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	90,  // 162: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 163: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	108, // 164: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	93,  // 165: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	93,  // 166: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 167: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	106, // 168: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 169: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 170: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 171: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 172: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 173: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 174: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	91,  // 175: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	91,  // 176: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	97,  // 177: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 178: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 179: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 180: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 181: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	61,  // 182: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	61,  // 183: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	49,  // 184: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	56,  // 185: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	144, // [144:186] is the sub-list for method output_type
+	102, // [102:144] is the sub-list for method input_type
 	102, // [102:102] is the sub-list for extension type_name
 	102, // [102:102] is the sub-list for extension extendee
 	0,   // [0:102] is the sub-list for field type_name

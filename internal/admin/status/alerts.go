@@ -107,6 +107,7 @@ func (s *Summary) diagnoseStorage() {
 			"A node that cannot write stops, and without most of the nodes every channel does.", "Free some space there, or enlarge the disk.")
 	}
 	s.diagnoseArchives()
+	s.diagnoseFrozen()
 	if s.withdrawalsHeld {
 		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "Nobody can take money out. If entries may be missing, no channel can broadcast either.",
 			"Enter again what `tombola ledger restore` has listed, and then run `tombola ledger release`.")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
 // An Archive is the folder from which a ledger node's state can be restored.
@@ -48,5 +50,26 @@ func (s *Summary) diagnoseArchives() {
 	if !slices.ContainsFunc(answered, func(a *Archive) bool { return a.backupAge() < oldBackup }) {
 		s.alert(AtRisk, "ledger", "No ledger node has made a backup in the last two hours.", "A restore would be slow, and may not reach the present.",
 			"Read the nodes' logs, and check the disk of `ledger.archive`.")
+	}
+}
+
+func frozenIn(state *tombolav1.InspectResponse) (names []string) {
+	for _, a := range state.Accounts {
+		if a.Frozen > 0 {
+			names = append(names, "account "+a.Name)
+		}
+	}
+	for _, o := range state.Operators {
+		if o.Frozen > 0 {
+			names = append(names, "operator "+o.Name)
+		}
+	}
+	return names
+}
+
+func (s *Summary) diagnoseFrozen() {
+	if len(s.frozen) > 0 {
+		s.alert(AtRisk, "", "Since a restore, "+are(s.frozen, "is", "are")+" frozen: the funds do not cover an earlier withdrawal.",
+			"A frozen account cannot broadcast or withdraw. A frozen operator cannot withdraw, or join a worker.", "Enter the missing fundings again, or fund the prizes that were lost.")
 	}
 }

@@ -31,7 +31,9 @@ type Summary struct {
 	Convictions []Conviction   `json:"convictions"`
 
 	withdrawalsHeld bool
-	roundMs         uint64
+	// frozen names the accounts and operators that are.
+	frozen  []string
+	roundMs uint64
 	// costs has the last that was measured of each live channel's. It may be nil, or kept from one summary to the next.
 	costs map[string]vitals.Pulse
 }

@@ -46,6 +46,7 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	s.addEngines(state.Engines)
 	s.addChannels(state, playlists)
 	s.addAccounts(state)
+	s.frozen = frozenIn(state)
 	s.Convictions = Convictions(state)
 	s.assess()
 	return s

@@ -239,6 +239,7 @@ func (m *Machine) takeOld(ch *channel, cmd *oldCommand, hour uint32) {
 			Sole: cmd.Sole, Listing: cmd.Listing.Proto(), Until: uint64(cmd.Until), Price: cmd.Price,
 			Checked: cmd.Checked, Refereed: cmd.Refereed, Stale: cmd.Stale,
 		})
+		ch.usage.keep(oldKeptHours)
 	}
 	s := ch.slot(cmd.Position)
 	turnedAway := slices.Contains([]Refusal{ErrFenced, ErrTooLate, ErrConflict, ErrTooFarAhead}, r.Refusal)

@@ -207,7 +207,7 @@ func (d *debut) fields(c *canon.Codec) {
 func (h *History) fields(c *canon.Codec) {
 	h.old.fields(c)
 	h.newest.fields(c)
-	list(c, &h.closed, KeptHours, (*Usage).fields)
+	list(c, &h.closed, oldKeptHours, (*Usage).fields)
 }
 
 func (u *Usage) fields(c *canon.Codec) {

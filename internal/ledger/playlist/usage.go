@@ -6,7 +6,11 @@ import (
 )
 
 // KeptHours is how many of a channel's hours on air are kept apart, beside the newest. Older ones are kept as one sum.
-const KeptHours = 7 * 24
+// It leaves a month in which to bill the one before.
+const KeptHours = 62 * 24
+
+// oldKeptHours is for the logs and snapshots from before version 6.
+const oldKeptHours = 7 * 24
 
 // A Usage is the time that was listed with a rendition in one hour, and the price of those renditions.
 type Usage struct {
@@ -35,7 +39,12 @@ func (h *History) add(u Usage) {
 	case h.newest.Hour != 0:
 		h.closed = append(h.closed, h.newest)
 	}
-	if h.newest = u; len(h.closed) > KeptHours {
+	h.newest = u
+	h.keep(KeptHours)
+}
+
+func (h *History) keep(hours int) {
+	for len(h.closed) > hours {
 		h.old.include(h.closed[0])
 		h.closed = h.closed[1:]
 	}

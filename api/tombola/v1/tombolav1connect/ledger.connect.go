@@ -141,8 +141,6 @@ const (
 	LedgerServiceRaiseVersionProcedure = "/tombola.v1.LedgerService/RaiseVersion"
 	// LedgerServiceBackupProcedure is the fully-qualified name of the LedgerService's Backup RPC.
 	LedgerServiceBackupProcedure = "/tombola.v1.LedgerService/Backup"
-	// LedgerServiceRedoProcedure is the fully-qualified name of the LedgerService's Redo RPC.
-	LedgerServiceRedoProcedure = "/tombola.v1.LedgerService/Redo"
 	// LedgerServiceReleaseWithdrawalsProcedure is the fully-qualified name of the LedgerService's
 	// ReleaseWithdrawals RPC.
 	LedgerServiceReleaseWithdrawalsProcedure = "/tombola.v1.LedgerService/ReleaseWithdrawals"
@@ -240,9 +238,7 @@ type LedgerServiceClient interface {
 	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
-	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
-	// Admin, after a restore. Until then no book is sold or settled, no bond moves, and nothing is withdrawn.
+	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 
@@ -503,12 +499,6 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
-		redo: connect.NewClient[v1.RedoRequest, v1.RedoResponse](
-			httpClient,
-			baseURL+LedgerServiceRedoProcedure,
-			connect.WithSchema(ledgerServiceMethods.ByName("Redo")),
-			connect.WithClientOptions(opts...),
-		),
 		releaseWithdrawals: connect.NewClient[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse](
 			httpClient,
 			baseURL+LedgerServiceReleaseWithdrawalsProcedure,
@@ -561,7 +551,6 @@ type ledgerServiceClient struct {
 	getVersions        *connect.Client[v1.GetVersionsRequest, v1.Versions]
 	raiseVersion       *connect.Client[v1.RaiseVersionRequest, v1.Versions]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
-	redo               *connect.Client[v1.RedoRequest, v1.RedoResponse]
 	releaseWithdrawals *connect.Client[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse]
 }
 
@@ -934,15 +923,6 @@ func (c *ledgerServiceClient) Backup(ctx context.Context, req *v1.BackupRequest)
 	return nil, err
 }
 
-// Redo calls tombola.v1.LedgerService.Redo.
-func (c *ledgerServiceClient) Redo(ctx context.Context, req *v1.RedoRequest) (*v1.RedoResponse, error) {
-	response, err := c.redo.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // ReleaseWithdrawals calls tombola.v1.LedgerService.ReleaseWithdrawals.
 func (c *ledgerServiceClient) ReleaseWithdrawals(ctx context.Context, req *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
 	response, err := c.releaseWithdrawals.CallUnary(ctx, connect.NewRequest(req))
@@ -1044,9 +1024,7 @@ type LedgerServiceHandler interface {
 	RaiseVersion(context.Context, *v1.RaiseVersionRequest) (*v1.Versions, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
-	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
-	// Admin, after a restore. Until then no book is sold or settled, no bond moves, and nothing is withdrawn.
+	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 
@@ -1303,12 +1281,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
-	ledgerServiceRedoHandler := connect.NewUnaryHandlerSimple(
-		LedgerServiceRedoProcedure,
-		svc.Redo,
-		connect.WithSchema(ledgerServiceMethods.ByName("Redo")),
-		connect.WithHandlerOptions(opts...),
-	)
 	ledgerServiceReleaseWithdrawalsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceReleaseWithdrawalsProcedure,
 		svc.ReleaseWithdrawals,
@@ -1399,8 +1371,6 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRaiseVersionHandler.ServeHTTP(w, r)
 		case LedgerServiceBackupProcedure:
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
-		case LedgerServiceRedoProcedure:
-			ledgerServiceRedoHandler.ServeHTTP(w, r)
 		case LedgerServiceReleaseWithdrawalsProcedure:
 			ledgerServiceReleaseWithdrawalsHandler.ServeHTTP(w, r)
 		default:
@@ -1574,10 +1544,6 @@ func (UnimplementedLedgerServiceHandler) RaiseVersion(context.Context, *v1.Raise
 
 func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Backup is not implemented"))
-}
-
-func (UnimplementedLedgerServiceHandler) Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Redo is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
