@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft/core"
 )
 
@@ -20,7 +21,7 @@ func (n *Node) Members() []Member {
 }
 
 // AddMember adds a node that is already running, with an empty folder, and returns once it has caught
-// up in all groups. It works on group 0's leader only. Repeating it is safe.
+// up in all groups. It gets its vote only then. It works on group 0's leader only. Repeating it is safe.
 func (n *Node) AddMember(ctx context.Context, m Member) error {
 	if status := n.Status(0); !status.Leading {
 		return &NotLeaderError{Leader: status.Leader}
@@ -33,7 +34,30 @@ func (n *Node) AddMember(ctx context.Context, m Member) error {
 	if name := conn.Peer().Name; name != m.Name {
 		return fmt.Errorf("%w: the node at %s is %q, not %q", ErrRefused, m.Address, name, m.Name)
 	}
+	if err := n.teach(ctx, m); err != nil {
+		return err
+	}
 	return n.changeMembers(ctx, m.Name, func(c *core.Core, done func(any, error)) { c.AddMember(m, done) })
+}
+
+// teach returns once a node has copied the ledger.
+func (n *Node) teach(ctx context.Context, m Member) error {
+	for accepted := time.Now(); pace.Sleep(ctx, core.TickInterval); {
+		var caughtUp bool
+		var err error
+		if !n.event(func(c *core.Core) { caughtUp, err = c.Teach(m) }) {
+			return &NotLeaderError{}
+		}
+		switch {
+		case caughtUp:
+			return nil
+		case err == nil:
+			accepted = time.Now()
+		case !errors.Is(err, ErrRefused) || time.Since(accepted) > greetingTimeout:
+			return err
+		}
+	}
+	return fmt.Errorf("%s is still copying the ledger, and is no member yet; repeat the command to wait again: %w", m.Name, ctx.Err())
 }
 
 // RemoveMember is the opposite of AddMember. The node may be dead.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 )
@@ -113,7 +113,7 @@ func addSlowly(t *testing.T, size, snapshotBytes int) (c *cluster, added *host) 
 	time.Sleep(time.Second)
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
-	require.ErrorContains(t, c.leader(0).AddMember(ctx, added.Member), "the change is made")
+	require.ErrorContains(t, c.leader(0).AddMember(ctx, added.Member), "is still copying the ledger")
 	return c, added
 }
 
@@ -131,8 +131,14 @@ func (c *cluster) linksFrom(name string) []*transport.Conn {
 
 func TestASnapshotEndsWithItsTerm(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
+		// The second of two members, which every majority needs, comes back with an empty disk behind a slow link.
 		c, added := addSlowly(t, 1, 8<<20)
 		leader := c.hosts[0]
+		require.NoError(t, leader.AddMember(t.Context(), added.Member))
+		added.stop()
+		require.NoError(t, os.RemoveAll(added.dir))
+		added.start()
+		time.Sleep(4 * time.Second)
 		term := leader.Status(0).Term
 
 		// All but the snapshot is held up, as on a full link, and the leader has to be elected again.
@@ -165,17 +171,22 @@ func TestASnapshotEndsWithItsTerm(t *testing.T) {
 func TestTheLedgerServesWhileANewcomerCopiesIt(t *testing.T) {
 	for name, size := range map[string]int{"grown from one": 1, "one of three stops meanwhile": 3} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Fails(t, "the command waited for the newcomer") {
-				return
-			}
 			simnet.Test(t, func(t *testing.T) {
-				c, _ := addSlowly(t, size, 512<<10)
+				c, added := addSlowly(t, size, 512<<10)
 				if size > 1 {
 					c.hosts[size-1].stop()
 				}
 				began := time.Now()
 				c.commit(0, "meanwhile")
 				require.Less(t, time.Since(began), 5*time.Second, "the command waited for the newcomer")
+				require.Len(t, c.leader(0).Members(), size)
+
+				if size > 1 {
+					c.hosts[size-1].start()
+				}
+				require.NoError(t, c.add(added.Member))
+				added.awaitLine(0, "meanwhile")
+				require.Len(t, added.Members(), size+1)
 			})
 		})
 	}

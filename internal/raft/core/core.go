@@ -85,6 +85,7 @@ type Core struct {
 	disk          diskSpeed
 	congestion    congestion
 	cpu           cpuUse
+	learner       learner
 }
 
 type peer struct {
@@ -160,6 +161,7 @@ func (c *Core) Tick() {
 	c.tickReach()
 	c.tickDisk()
 	c.tickCPU()
+	c.tickLearner()
 	for _, g := range c.groups {
 		g.tick()
 	}
@@ -167,14 +169,10 @@ func (c *Core) Tick() {
 }
 
 func (c *Core) greet() {
-	committed := make([]EntryID, len(c.groups))
-	for i, g := range c.groups {
-		committed[i] = g.applied
-	}
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
-		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: committed,
-		Congested: c.congested(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(),
+		SpreadRate: uint64(c.ownSpreadRate()), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: c.applied(),
+		Congested: c.congested(), Busy: uint8(c.cpu.busy), Tick: uint64(c.ticks), Echoes: c.echoes(), Learner: c.ownLearner(),
 	}
 }
 
@@ -305,6 +303,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
 	p.congested, p.busy = hello.Congested, int(hello.Busy)
 	c.timeRoundTrip(p, hello)
+	c.hearOfLearner(p, hello)
 	c.want(hello.Wanted)
 	for i, committed := range hello.Committed[:min(len(hello.Committed), len(c.groups))] {
 		c.groups[i].hearOfCommit(committed)

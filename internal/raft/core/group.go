@@ -133,7 +133,9 @@ func (g *group) receive(m Message) {
 	case pb.MsgTimeoutNow:
 		g.passedTo = m.raft.GetTerm() + 1
 	}
-	g.offered = m.snapshot
+	if g.offered = m.snapshot; m.snapshot != nil {
+		g.learnFrom(m)
+	}
 	g.step(m.raft)
 	if m.snapshot != nil {
 		g.settle()

@@ -84,6 +84,8 @@ func (c *Core) forget(node uint64) {
 	}
 	for _, g := range c.groups {
 		switch {
+		case !g.membership.has(node) && g.role == raft.StateLeader && g.progressOf(node).IsLearner:
+			g.setLearner("")
 		case !g.membership.has(node):
 		case g.role == raft.StateCandidate:
 			g.follow(g.state.Term + 1)
@@ -96,12 +98,9 @@ func (c *Core) forget(node uint64) {
 // resetProgress makes the leader forget what a follower acknowledged. Raft does so only for a member
 // that leaves and joins. A stand-in that acknowledges nothing keeps the majority from shrinking meanwhile.
 func (g *group) resetProgress(node uint64) {
-	change := func(kind pb.ConfChangeType, id uint64) {
-		g.raft.ApplyConfChange(&pb.ConfChange{Type: &kind, NodeId: &id})
-	}
-	change(pb.ConfChangeAddNode, nobody)
-	change(pb.ConfChangeRemoveNode, node)
-	change(pb.ConfChangeAddNode, node)
-	change(pb.ConfChangeRemoveNode, nobody)
+	g.reconfigure(pb.ConfChangeAddNode, nobody)
+	g.reconfigure(pb.ConfChangeRemoveNode, node)
+	g.reconfigure(pb.ConfChangeAddNode, node)
+	g.reconfigure(pb.ConfChangeRemoveNode, nobody)
 	g.drain()
 }

@@ -105,6 +105,9 @@ func (c *Core) Contacts() []Member {
 			}
 		}
 	}
+	if c.learner.Name != "" {
+		contacts = append(contacts, c.learner.Member)
+	}
 	if !c.history.Named {
 		for _, p := range c.peers {
 			contacts = append(contacts, p.members...) // It takes a history only on the word of most of them.
@@ -113,7 +116,7 @@ func (c *Core) Contacts() []Member {
 	return slices.DeleteFunc(contacts, func(m Member) bool { return m.Name == c.name })
 }
 
-// AddMember adds a node. The result for done is the Version that holds it. Repeating it is safe.
+// AddMember adds a node, which should have caught up by Teach. The result for done is the Version that holds it. Repeating it is safe.
 func (c *Core) AddMember(m Member, done func(any, error)) {
 	c.changeMembers(m, true, done)
 }
@@ -153,7 +156,7 @@ func (r Membership) with(m Member, add bool) Membership {
 
 func (g *group) vet(m Member, add bool, next Membership) error {
 	c, old := g.core, g.membership.member(idOf(m.Name))
-	// A newcomer acknowledges nothing until it has a snapshot, so it does not count. But a lone node has no other way to grow.
+	// A newcomer does not count, since it may fail to copy. But a lone node has no other way to grow.
 	early := add && old.Name == "" && len(g.membership.Members) > 1
 	up := 0
 	for _, member := range next.Members {

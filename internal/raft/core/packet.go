@@ -60,6 +60,8 @@ type Hello struct {
 	// Tick is its count of them. Echoes let each peer time the round trip.
 	Tick   uint64
 	Echoes []Echo
+	// Learner is the node that it has been asked to add, if any.
+	Learner Member
 }
 
 // An Echo is the Tick of a peer's last hello, plus the ticks for which its receiver has had it.
@@ -86,6 +88,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	canon.U8(c, &h.Busy)
 	canon.U64(c, &h.Tick)
 	canon.List(c, &h.Echoes, 2*MaxMembers)
+	h.Learner.Fields(c)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

@@ -24,6 +24,7 @@ func (g *group) tickLeader() {
 	l, now := g.lead, g.core.ticks
 	l.load.tick()
 	clear(l.probed)
+	g.setLearner(g.core.learner.Name)
 	g.tickProbe()
 	if g.drain(); g.lead != l {
 		return

@@ -256,7 +256,10 @@ func (w *world) tryChange(h *host, c *change) {
 	}
 	h.do(func(node *core.Core) {
 		if c.add {
-			node.AddMember(c.host.Member, done)
+			// A node that has been taught may lose its disk before it is added, so every second add does not wait for it.
+			if caughtUp, _ := node.Teach(c.host.Member); caughtUp || len(w.hosts)%2 == 0 {
+				node.AddMember(c.host.Member, done)
+			}
 		} else {
 			node.RemoveMember(c.host.Name, done)
 		}

@@ -51,7 +51,7 @@ func TestScriptAThirdMemberOfWhichTheSecondHasNotHeard(t *testing.T) {
 		a, b, added := hosts[0], hosts[1], w.newcomer()
 		w.pursue(&change{host: added, add: true})
 		w.network.withhold = func(_, to *host, _ []byte) bool { return to == b && len(a.core.Members()) == 3 }
-		w.await("the third member's log", func() bool { return added.status[0].Serving })
+		w.await("the third member's log", func() bool { return added.status[0].Serving && len(added.core.Members()) == 3 })
 		b.crash()
 		w.network.withhold = nil
 		require(*a.tryMoney(), "two of three did not commit")
