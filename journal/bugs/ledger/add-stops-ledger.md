@@ -1,5 +1,7 @@
 # `ledger add` stopped the ledger until the newcomer had its snapshot
 
+Replaced in part by [learners](../../decisions/ledger/learners.md), which mend what is left below.
+
 Found by a model-run test of the operator's tools. It is partly fixed.
 
 ## How it showed

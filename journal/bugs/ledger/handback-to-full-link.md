@@ -1,6 +1,6 @@
 # A leader hands its groups to a follower whose link is full
 
-Found by a model-run test that tried to break [the handover from a full link](leader-on-a-full-link.md). It is still open, and is older than that.
+Found by a model-run test that tried to break [the handover from a full link](leader-on-a-full-link.md). It is older than that.
 
 ## How it showed
 
@@ -14,8 +14,13 @@ The pause after a failed handover belongs to one leadership, so the next leader 
 
 ## The fix
 
-None has been tried. A node could keep that pause across its leaderships, and lengthen it.
+Hellos now echo each other's ticks, so every node knows its round trip to each peer. A peer whose last two were 250 ms or more is not handed a group for 10 s.
+If every peer seems that far, the trouble is the leader's own link, and the rule does not apply.
+
+The first idea was to keep the pause after a failed handover across leaderships, and lengthen it. That was not built: each node would have to fail once to learn it,
+and one lost packet would keep the first member out for minutes.
 
 ## Test
 
-`TestScriptGroupsAreNotHandedAgainAndAgainToAFollowerWhoseLinkIsFull`, in `internal/raft/sim`, is marked as failing. With a queue of 0.38 s it has about an election a second. From 0.45 s the groups come to rest.
+`TestScriptGroupsAreNotHandedAgainAndAgainToAFollowerWhoseLinkIsFull`, in `internal/raft/sim`, had about an election a second with a queue of 0.38 s. It now has none in a minute,
+with six queues from 0.25 to 0.6 s, and the groups go back within 15 s of the link coming free.

@@ -1,5 +1,7 @@
 # Playlists: current reads, and how much to batch
 
+Replaced in part by [playlist-homes](playlist-homes.md).
+
 ## The problem
 
 No read, at any gateway, may show less than an earlier one (P1). The reference load makes 6,000 commands a second,

@@ -1,0 +1,27 @@
+# A leader that is short of CPU spreads its groups
+
+This adds to [one leader for all groups](one-leader.md).
+
+## The problem
+
+With 6,000 channels and 150 gateways, one node of four cores kept all five groups while it was full, and the other four were nearly idle. Placement looked only at bytes of log, and those were under the limit.
+A leader's work also depends on its gateways, their viewers and its machine.
+
+## The design
+
+A node that has used 70% of its CPU for 4 s lowers its own spread rate to three quarters of its busiest group's. Hellos carry that rate already, and the lowest counts. So groups move, and return at half of it, by the existing rule.
+It does so only for a group whose own node uses under two thirds as much. The rate is forgotten once all nodes together have used under 70% of one for a minute.
+
+Use is the larger of the process's share and that of the cores which it may run on. So nodes that share their cores all look alike, and stay together. That was the objection to following CPU before: spreading costs every node more syncs.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Move one group at a time to the idlest node | Not built. It needs a second rule for going back, and an estimate of each group's cost |
+| Count packets or subscriptions beside bytes | Not built. It is another guess, and knows nothing of the machine |
+| Always spread | At 6,000 channels a segment then took 1,119 µs of CPU against about 700, and it puts leaders in far sites |
+
+## Tested
+
+Only in the simulator, where use is given. No run with real processes on cores of their own has shown the gain yet. A full uplink is not counted, and still [moves all groups](../../bugs/ledger/leader-on-a-full-link.md).
