@@ -1,5 +1,7 @@
 # A jump of the clock was judged before its measure had come
 
+Replaced by [repair that moves time](../../decisions/ingest/repair-moves-time.md).
+
 Found by model-run comparisons of generated streams. They were what [an earlier fix](jumps-in-pauses.md) had left.
 
 ## How it showed

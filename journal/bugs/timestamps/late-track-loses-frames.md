@@ -1,5 +1,7 @@
 # A track's first long lateness loses its frames
 
+Replaced by [repair that moves time](../../decisions/ingest/repair-moves-time.md).
+
 Known from the design of [the interleaver](../../decisions/ingest/interleaving.md), and still open.
 
 ## How it shows

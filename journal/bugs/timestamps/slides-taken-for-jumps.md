@@ -1,5 +1,7 @@
 # Slow video with B-frames was taken for a jump of the clock
 
+Replaced in part by [uneven slides](uneven-slides-moved.md).
+
 **Found by** a model-run trial of 112 clips from x264, of slides and motion, each cut live, in ffmpeg's files and with stalls. A model-run test of the clients found the first case too.
 
 **How it showed.** A silent screen that slowed to one picture a second got three discontinuities, where `21d8135` had none. After slides that were 3 or 5 s apart, up to 152 pictures of 158 were bunched or moved.

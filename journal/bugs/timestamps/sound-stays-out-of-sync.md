@@ -1,5 +1,7 @@
 # Sound stayed 0.5 to 3 s out of sync
 
+Replaced in part by [repair that moves time](../../decisions/ingest/repair-moves-time.md).
+
 Found by a model-run test of odd inputs.
 
 ## How it showed
