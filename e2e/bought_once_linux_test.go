@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -113,7 +113,7 @@ func (w withHeader) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // Older publishers say so on every resend of a segment whose first gateway has died. See journal/bought-twice-after-a-death.md.
-func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatHasPaidForIt(t *testing.T) {
+func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatWorksOnIt(t *testing.T) {
 	t.Parallel()
 	n, engine := startWithHeldEngine(t)
 	holder, next := n.Gateways[0], n.Gateways[1]
@@ -124,18 +124,17 @@ func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatHasPaidForIt(t *te
 		Client: client, Network: n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel), Gateways: []string{next.URL()},
 	})
 	require.NoError(t, err)
-	s, sent := b.next(), time.Now()
+	s := b.next()
 	var pushes sync.WaitGroup
 	pushes.Go(func() { s.pushTo(t, b.sender) })
 	<-held.reached
-	holder.Pause()
 	pushes.Go(func() { s.pushTo(t, resender) })
 	time.Sleep(time.Second)
-	bought, waited := n.attempts(next, "first"), time.Since(sent)
-	holder.Resume()
+	bought := n.attempts(next, "first")
 	held.open()
 	pushes.Wait()
-	require.True(t, bought == 0 || waited > playlist.Deadline/2, "it was bought again within %s", waited)
+	silent := slices.ContainsFunc(n.Ledgers, func(l *cluster.Node) bool { return strings.Contains(l.LogTail(1000), "a gateway has fallen silent") })
+	require.True(t, bought == 0 || silent, "it was bought again, though its gateway answered")
 }
 
 func TestGatewayThatKnowsThatItCannotListPassesNoTrailerOn(t *testing.T) {

@@ -47,7 +47,7 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error,
 	case err != nil || entry.Gap():
 		p.Fleet.Bill(&t.Segment, nil, p.chargeForGap(t, err, abandoned))
 	case !slices.Contains(t.offered, entry.Proof):
-		p.Fleet.Bill(&t.Segment, nil, refunded) // Only a gateway in trouble loses a position after its trailer.
+		p.Fleet.Bill(&t.Segment, nil, p.chargeForLostRace(t, abandoned))
 	case t.state.shown.CompareAndSwap(uint64(entry.Position), uint64(entry.Position)+1):
 		p.billListed(t, entry)
 	default:
@@ -72,6 +72,14 @@ func (p *Pipeline) billListed(t *transcoding, entry *playlist.Entry) {
 		others = refunded
 	}
 	p.Fleet.Bill(&t.Segment, listed, others)
+}
+
+// chargeForLostRace is for a segment that another gateway has listed.
+func (p *Pipeline) chargeForLostRace(t *transcoding, abandoned bool) v1.Book_Charge {
+	if abandoned || t.claim.Lapsed() || p.Peers.ShouldNotBuy(t.Header.Channel) != nil {
+		return refunded
+	}
+	return flagged
 }
 
 func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Book_Charge {

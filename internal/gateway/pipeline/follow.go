@@ -8,7 +8,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -24,6 +23,8 @@ const (
 	senderSilence = 3*time.Second + segment.LongestChunkMs*time.Millisecond + 400*time.Millisecond
 	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
 	senderGone = time.Second
+	// A gateway that lives but cannot list keeps a segment whose workers have it this long. That leaves another the time to make and check it.
+	keptFor = playlist.Deadline - 2500*time.Millisecond
 	// While nothing comes, a gateway looks this often whether the segment has gone elsewhere.
 	lookEvery = 2 * segment.LongestChunkMs * time.Millisecond
 )
@@ -206,7 +207,7 @@ func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
 		if now.Err != nil || now.Trailer == nil && max(p.Awake()-seenAt, time.Since(end)) > senderGone+p.Grace() {
 			t.left.Store(true)
 			return errors.New("its sender has turned to that gateway")
-		} else if t.bought.Load() && now.Trailer != nil && time.Since(now.Trailer.Ingested) < playlink.KeptFor {
+		} else if t.bought.Load() && now.Trailer != nil && time.Since(now.Trailer.Ingested) < keptFor {
 			return nil // Its outage may end in time.
 		}
 		return p.letGo(in)

@@ -44,7 +44,7 @@ func TestAFollowerOfManyGatewaysBeatsSeldomAndTakesNoneForGoneWhenItLeads(t *tes
 			time.Sleep(5 * time.Millisecond)
 			for _, h := range c.hosts {
 				for _, client := range clients {
-					require.True(t, h == old || !h.run.Load().server.gone(client.clock, time.Now()), "%s took a gateway for gone", h.Name)
+					require.True(t, h == old || !h.run.Load().server.gone(client.clock), "%s took a gateway for gone", h.Name)
 				}
 			}
 		}

@@ -31,16 +31,15 @@ type leases struct {
 
 // holders are the gateways, by their clocks.
 type holders interface {
-	// gone takes the position's deadline, if that is known.
-	gone(clock uint64, due time.Time) bool
+	gone(clock uint64) bool
 	ask(clock uint64, at place)
 }
 
 type waiter struct {
 	caller
 	// cmd displaces the holder that it waits for.
-	cmd               *pb.Command
-	since, asked, due time.Time
+	cmd          *pb.Command
+	since, asked time.Time
 }
 
 // note takes a command's result. It reports whether c gets no answer to this try, and who should ask again.
@@ -62,9 +61,6 @@ func (ls *leases) note(now time.Time, c caller, cmd *pb.Command, r *playlist.Res
 		return true, []caller{c}
 	default:
 		w := &waiter{caller: c, cmd: cmd, since: now}
-		if r.DueIn > 0 {
-			w.due = now.Add(r.DueIn)
-		}
 		if w.cmd.Displaces = r.Behind; !ls.tend(now, at, w) {
 			ls.waiting[at] = append(ls.waiting[at], w)
 		}
@@ -75,7 +71,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *pb.Command, r *playlist.Res
 
 // tend reports whether a waiter has gone on.
 func (ls *leases) tend(now time.Time, at place, w *waiter) bool {
-	if ls.holders.gone(w.cmd.Displaces, w.due) {
+	if ls.holders.gone(w.cmd.Displaces) {
 		ls.submit(w.caller, w.cmd)
 		return true
 	}

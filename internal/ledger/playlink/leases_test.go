@@ -21,8 +21,8 @@ type fakeHolders struct {
 	asked  int
 }
 
-func (h *fakeHolders) gone(uint64, time.Time) bool { return h.isGone }
-func (h *fakeHolders) ask(uint64, place)           { h.asked++ }
+func (h *fakeHolders) gone(uint64) bool  { return h.isGone }
+func (h *fakeHolders) ask(uint64, place) { h.asked++ }
 
 func TestAWaitForAPositionEnds(t *testing.T) {
 	began, at, second := time.Now(), place{"c", 7}, caller{ref: ref{ID: 2}}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 )
@@ -26,16 +25,9 @@ const (
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
 	ownPause = 100 * time.Millisecond
-	// A gateway that was heard within nearEnd of a segment's end may have passed its trailer on: it is sure of its claim for a while
-	// after that, and a segment may end early. Its workers are then paid whatever happens, so it keeps the position until another needs
-	// all of the time that is left, takeoverTime, to make and check the whole segment.
-	nearEnd, takeoverTime = leastPatience + earlyLimit, 2500 * time.Millisecond
 	// newcomerGrace lets the gateways find a node that has just started.
 	newcomerGrace = time.Second
 )
-
-// KeptFor is how long after its end a segment that may have been paid for stays with a gateway that is in trouble.
-const KeptFor = playlist.Deadline - takeoverTime
 
 // A lateness turns delays into the time that is added to leastPatience.
 type lateness struct {
@@ -145,19 +137,15 @@ func (v vigil) silent(heard time.Time, patience time.Duration) bool {
 	return min(v.until.Sub(heard), v.until.Sub(v.since)) > patience
 }
 
-// mayHavePaid reports whether a position that is due then is kept for a gateway that was last heard then.
-func mayHavePaid(heard, due time.Time) bool {
-	return heard.After(due.Add(-playlist.Deadline-nearEnd)) && time.Until(due) > takeoverTime
-}
-
-// gone reports whether each of a gateway's links has closed, or has been silent for longer than the gateway asked and the position can wait.
-func (s *Server) gone(clock uint64, due time.Time) bool {
+// gone reports whether each of a gateway's links has closed, or has been silent for longer than the gateway asked.
+// Its workers may have been paid by then, but only the gateway that lists a segment charges for it.
+func (s *Server) gone(clock uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	links := s.byClock[clock]
 	if len(links) == 0 {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
-	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l, due) }) {
+	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l) }) {
 		return false
 	}
 	if l := links[0]; !l.conn.Heard().Equal(l.mourned) {
@@ -167,10 +155,7 @@ func (s *Server) gone(clock uint64, due time.Time) bool {
 	return true
 }
 
-func (v vigil) givesUp(l *gatewayLink, due time.Time) bool {
-	if mayHavePaid(l.conn.Heard(), due) {
-		return false
-	}
+func (v vigil) givesUp(l *gatewayLink) bool {
 	silent := func() bool { return v.silent(l.conn.Heard(), leastPatience+l.grace()) }
 	// What is unread now, or was read meanwhile, ends the silence.
 	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
