@@ -127,6 +127,7 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	p.choose("480p")
 	p.shows("#subject", "480p")
 
+	n.tombola("channel", "end", "newsroom").ok() // An open playlist would keep its sound, as silence.
 	reconnect(withoutSound)
 	paused.shows("#notice", "^This broadcast has no sound")
 	paused.choose("240p")

@@ -18,6 +18,7 @@ func TestPlayerTakesNoSeekForAPauseWhileTheTracksKeepChanging(t *testing.T) {
 	p.eval(theVideo + `.addEventListener("loadedmetadata", ({target}) => (target.currentTime += 0.1, window.sought = true))`)
 
 	encoder.Kill()
+	n.tombola("channel", "end", "newsroom").ok() // An open playlist would keep its sound, as silence.
 	encoder = encode(t, c.RTMPURL, smallPicture, withoutSound)
 	p.await("a new buffer", func(s playerState) bool { return s.Source != first.Source && s.Source != "" })
 	p.matches("window.sought", "true")

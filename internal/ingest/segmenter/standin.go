@@ -1,6 +1,8 @@
 package segmenter
 
 import (
+	"sync"
+
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
@@ -17,7 +19,7 @@ func (s *Segmenter) inheritTracks() {
 	if m.inherited || s.TracksOnAir == nil {
 		return
 	}
-	m.inherited = true
+	m.inherited, s.TracksOnAir = true, sync.OnceValues(s.TracksOnAir)
 	if m.video.declared && m.audio.declared {
 		// Only a track that never comes needs a stand-in, and there is time to ask then.
 		return
