@@ -1,18 +1,25 @@
 package hls
 
 import (
+	"cmp"
 	"context"
 	"net/http"
+	"net/url"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
-// Chromium's own player, in a bare video element, fails for good on two things that HLS allows:
+// Chromium's own player, in a bare video element, fails for good on three things that HLS allows:
 //
 //   - It finds its place by the dates, to the nearest second. So it fetches a shorter segment again while that is the newest.
 //   - It cannot start on fewer than three segments.
+//   - It cannot cross a gap that has no discontinuity, and does not turn to another rendition at one.
 //
-// Other players need the dates, and should not wait. So it gets playlists of its own, which list the same history.
+// Other players need the dates, and should not wait. So it gets playlists of its own, with the same positions.
 
 // A form is one of the ways to write a channel's playlists.
 type form int
@@ -53,6 +60,18 @@ func (f form) suffix() string {
 		return chromiumSuffix
 	}
 	return ""
+}
+
+// appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
+func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte {
+	if find(&entry, rendition) == nil && rendition != proof.AudioRendition {
+		pictures := slices.DeleteFunc(slices.Clone(entry.Renditions), func(r playlist.Rendition) bool { return r.Height == 0 })
+		if len(pictures) > 0 {
+			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
+		}
+	}
+	entry.Time, entry.Discontinuity = 0, entry.Discontinuity || find(&entry, rendition) == nil
+	return appendSegment(b, &entry, rendition, url.PathEscape(rendition))
 }
 
 // awaitEnough returns the first page on which Chromium can start, or the last before the channel stops.

@@ -53,3 +53,13 @@ func TestOnlyChromiumWaitsForThreeSegments(t *testing.T) {
 		answeredAfter(0, asChromium...)
 	})
 }
+
+func TestChromiumGetsAnotherRenditionOrADiscontinuityForAGap(t *testing.T) {
+	o := newOrigin()
+	entries := o.entries(0, 3)
+	entries[1].Renditions = entries[1].Renditions[1:]
+	entries[2].Listing = playlist.Listing{}
+	o.show(playlist.View{Entries: entries})
+	require.Contains(t, o.get("720p.chromium.m3u8").Body.String(),
+		segmentPath(0, "720p")+"\n#EXTINF:2.000,\n"+segmentPath(1, "240p")+"\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n")
+}

@@ -28,7 +28,11 @@ func renderMedia(view *playlist.View, rendition string, form form) []byte {
 	b = strconv.AppendUint(b, view.Discontinuities, 10)
 	b = append(b, '\n')
 	for i := range view.Entries {
-		b = appendSegment(b, &view.Entries[i], rendition, folder, form)
+		if entry := &view.Entries[i]; form == chromium {
+			b = appendForChromium(b, *entry, rendition)
+		} else {
+			b = appendSegment(b, entry, rendition, folder)
+		}
 	}
 	if view.Ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)
@@ -36,12 +40,12 @@ func renderMedia(view *playlist.View, rendition string, form form) []byte {
 	return b
 }
 
-func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string, form form) []byte {
+func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []byte {
 	listed := find(entry, rendition)
 	if entry.Discontinuity {
 		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
 	}
-	if entry.Time != 0 && form == standard {
+	if entry.Time != 0 {
 		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	if listed == nil {
