@@ -58,13 +58,13 @@ func (p *player) recordMotion() func(after time.Time) (stillAt time.Time, starve
 	}
 }
 
-// awaitNewVideo returns the first position with video that is listed after the call.
-func awaitNewVideo(t *testing.T, indexURL string) (position proof.Position) {
-	newest := func(m *m3u8.Media) proof.Position { return proof.Position(m.MediaSequence + len(m.Segments) - 1) }
-	before := newest(awaitPlaylist(t, indexURL, "240p", "a playlist", func(*m3u8.Media) bool { return true }))
-	return newest(awaitPlaylist(t, indexURL, "240p", "new video", func(m *m3u8.Media) bool {
-		return newest(m) > before && !m.Segments[len(m.Segments)-1].Gap
-	}))
+// newestListed waits for a playlist that ends with video at this position or a later one, and returns which.
+func newestListed(t *testing.T, gateway string, least proof.Position) (newest proof.Position) {
+	awaitPlaylist(t, gateway+"/hls/newsroom/", "240p", "new video", func(m *m3u8.Media) bool {
+		newest = proof.Position(m.MediaSequence + len(m.Segments) - 1)
+		return newest >= least && !m.Segments[len(m.Segments)-1].Gap
+	})
+	return newest
 }
 
 func TestPlayerMovesSoonAfterAnyTrouble(t *testing.T) {
@@ -123,24 +123,24 @@ func playThroughTrouble(t *testing.T, random *rand.Rand) {
 		{"the encoder is away", func(d time.Duration) {
 			encoder.Kill()
 			time.Sleep(d)
+			last := newestListed(t, gateway, 0)
 			encoder = encode(t, c.RTMPURL, tallPicture, []string{withSound, withoutSound}[random.IntN(2)])
-			awaitNewVideo(t, gateway+"/hls/newsroom/")
+			newestListed(t, gateway, last+1)
 		}},
 		{"the ledger is paused", func(d time.Duration) {
+			last := newestListed(t, gateway, 0)
 			n.Ledgers[0].Pause()
 			time.Sleep(d)
 			n.Ledgers[0].Resume()
-			awaitNewVideo(t, gateway+"/hls/newsroom/")
+			newestListed(t, gateway, last+1)
 		}},
 	}
 	for _, i := range random.Perm(len(troubles)) {
-		length := 3*time.Second + time.Duration(random.IntN(9000))*time.Millisecond
+		length := 3*time.Second + time.Duration(random.IntN(10_000))*time.Millisecond
 		troubles[i].lasting(length)
 		recovered := time.Now()
-		newest := awaitPlaylist(t, gateway+"/hls/newsroom/", "240p", "a playlist", func(*m3u8.Media) bool { return true })
-		p.await("the newest segment", func(s playerState) bool {
-			return int(s.Position) >= newest.MediaSequence+len(newest.Segments)-1 && s.State == "Playing, verified"
-		})
+		newest := newestListed(t, gateway, 0)
+		p.await("the newest segment", func(s playerState) bool { return s.Position >= newest && s.State == "Playing, verified" })
 		stillAt, starved := motion(recovered)
 		t.Logf("%s for %v: moving after %v, with %v lost to other work", troubles[i].name, length, max(stillAt.Sub(recovered), 0), starved)
 		require.LessOrEqual(t, stillAt.Sub(recovered)-starved, limit, troubles[i].name)
@@ -177,7 +177,7 @@ func TestADropCostsAViewerWhoIsBehindNeitherPlaceNorVideo(t *testing.T) {
 	meddler.Store(&reset)
 	time.Sleep(7 * time.Second)
 	meddler.Store(nil)
-	back := awaitNewVideo(t, n.Gateways[0].URL()+"/hls/newsroom/")
+	back := newestListed(t, n.Gateways[0].URL(), 0)
 	for _, p := range []*player{paused, rewound} {
 		s := p.await("what came after the drop", func(s playerState) bool { return s.Newest > back })
 		require.Equal(t, p.eval(`document.querySelector("#segments li").textContent`), fmt.Sprint(int(s.Newest)-s.Verified+1), "a segment was left out")
@@ -185,4 +185,17 @@ func TestADropCostsAViewerWhoIsBehindNeitherPlaceNorVideo(t *testing.T) {
 	require.Equal(t, before, paused.eval(place))
 	require.Equal(t, "1", rewound.eval(theVideo+".played.length"), "it jumped")
 	rewound.shows("#liveness", "behind live")
+}
+
+func TestPlayerLeavesNothingOutOfUploadsThatComeTenSecondsApart(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, usualWindowSpec)
+	c := n.createChannel("newsroom")
+	p := openPlayer(t, c.WatchURL)
+	playFilm(t, 0, 60, "-f", "hls", "-hls_time", "10", "-method", "PUT", c.PushURL+"index.m3u8")
+	p.await("the second file", func(s playerState) bool { return s.Position >= 5 })
+	ranges := p.eval(theVideo + ".played.length")
+	p.await("the third file", func(s playerState) bool { return s.Position >= 11 })
+	require.Equal(t, ranges, p.eval(theVideo+".played.length"), "it jumped")
+	p.shows("#segments", "5 6 7 8 9 10 11")
 }

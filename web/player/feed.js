@@ -39,6 +39,7 @@ const judgeAfterMs = 700;
  * @property {() => boolean} starved
  * @property {() => boolean} full
  * @property {(codecs: string) => boolean} canDecode
+ * @property {(seconds: number) => void} onInterval is told how long unbroken video kept the feed waiting
  * @property {(segment: Segment) => void} onSegment
  * @property {(position: number) => void} onGap
  */
@@ -173,6 +174,8 @@ export class Feed {
     const mayWait = !this.#failure && this.#playlist?.ended === false && this.backlog === 0;
     const playlist = await this.#read(step, best, mayWait ? this.#next : undefined);
     if (!playlist) return false;
+    const awaited = mayWait ? playlist.entries[Number(this.#next) - playlist.first] : undefined;
+    if (awaited && !awaited.gap && !awaited.discontinuity) this.#viewer.onInterval(this.age);
     const position = this.#place(playlist);
     const entry = playlist.entries[position - playlist.first];
     if (!entry) {

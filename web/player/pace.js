@@ -1,26 +1,32 @@
 // How far behind the newest listing a viewer is kept.
 
-/** Seconds. A segment takes two of them, and the rest covers a late one or a failover. */
-const baseDelay = 3.8;
-/** Each stall adds a second to that, up to this many. They are given back after calmMs without one. */
+/** Seconds between two listings. An encoder that uploads long files has them further apart, up to the longest. */
+const usualInterval = 2;
+const longestInterval = 11;
+/** The seconds that cover a late segment or a failover. Each stall adds one, up to mostAdded. */
+const margin = 1.8;
 const mostAdded = 2;
-const calmMs = 120_000;
+/** A stall or a long interval counts for this long. */
+const memoryMs = 120_000;
 /** A viewer who is this many seconds further back is offered the way to live. */
 const behindAfter = 3;
 /** Speed makes up less than this many seconds, and a jump makes up more. */
 const jumpAfter = 5;
 const speeds = { slower: 0.95, normal: 1, faster: 1.1 };
 
-export class Pace {
-  #added = 0;
-  #stalledAt = 0;
+/** @param {{seconds: number, at: number}} noted */
+const recent = ({ seconds, at }) => (performance.now() - at < memoryMs ? seconds : 0);
 
-  get delay() {
-    return baseDelay + this.#addedNow;
+export class Pace {
+  #added = { seconds: 0, at: 0 };
+  #interval = { seconds: 0, at: 0 };
+
+  get interval() {
+    return Math.max(recent(this.#interval), usualInterval);
   }
 
-  get #addedNow() {
-    return performance.now() - this.#stalledAt < calmMs ? this.#added : 0;
+  get delay() {
+    return this.interval + margin + recent(this.#added);
   }
 
   get behindAt() {
@@ -32,7 +38,13 @@ export class Pace {
   }
 
   noteStall() {
-    [this.#added, this.#stalledAt] = [Math.min(this.#addedNow + 1, mostAdded), performance.now()];
+    this.#added = { seconds: Math.min(recent(this.#added) + 1, mostAdded), at: performance.now() };
+  }
+
+  /** Takes the seconds between two listings of unbroken video. What the margin covers does not count. @param {number} seconds */
+  noteInterval(seconds) {
+    if (seconds < usualInterval + margin || seconds > longestInterval) return;
+    this.#interval = { seconds: Math.max(seconds, 0.9 * this.interval), at: performance.now() };
   }
 
   /**

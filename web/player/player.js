@@ -93,6 +93,7 @@ export class Player {
       starved: () => this.#starved,
       full: () => this.#ahead > mostAhead,
       canDecode,
+      onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
       onGap: observer.onGap,
     });
@@ -161,7 +162,7 @@ export class Player {
 
   /** The seconds between the picture and the live edge, which moves on until the next segment is due. */
   get #lag() {
-    return this.#ahead + this.#feed.backlog + Math.min(this.#feed.age, 2);
+    return this.#ahead + this.#feed.backlog + Math.min(this.#feed.age, this.#pace.interval);
   }
 
   get #atLiveEdge() {
@@ -245,22 +246,19 @@ export class Player {
     const hasMore = later.length > 0 || this.#queue.length > 0;
     this.#stuck = idle && (ahead > 1 || hasMore) ? (this.#stuck ?? { at: now, nudged: false }) : undefined;
     const stuckMs = this.#stuck ? now - this.#stuck.at : 0;
+    const waitsForMore = video.readyState === video.HAVE_CURRENT_DATA;
     if (buffer.failed || (hasMore && stuckMs > stuckAfterMs)) {
       this.#undecodable = buffer.failed && video.played.length === 0;
       this.#queue.unshift(...later);
       this.#dropBuffer();
-    } else if (
-      this.#stuck?.nudged === false &&
-      stuckMs > nudgeAfterMs &&
-      video.readyState === video.HAVE_CURRENT_DATA
-    ) {
+    } else if (this.#stuck?.nudged === false && stuckMs > nudgeAfterMs && waitsForMore) {
       this.#stuck.nudged = true;
       video.currentTime += 0.001;
     }
   }
 
   #keepPace() {
-    const current = this.#feed.age < 2.5; // While nothing is being listed, the lag shrinks by itself.
+    const current = this.#feed.age < this.#pace.interval + 0.5; // While nothing is being listed, the lag shrinks by itself.
     if (this.#paused) this.#following = false;
     else if (current && this.#lag < this.#pace.delay + 1) this.#following = true;
     if (this.#atLiveEdge && !this.#stalled && this.#ahead > this.#pace.jumpAt) this.#skipToNewest();
@@ -277,8 +275,9 @@ export class Player {
       this.#buffer = new MediaBuffer(this.#video, /** @type {Segment} */ (queue.shift()));
       if (!this.#paused) this.#start();
     }
-    while (queue.length > 0 && this.#buffer?.accepts(queue[0]))
+    while (queue.length > 0 && this.#buffer?.accepts(queue[0])) {
       this.#buffer.add(/** @type {Segment} */ (queue.shift()));
+    }
     if (queue.length > 0 || this.#feed.exhausted) this.#buffer?.close();
   }
 
