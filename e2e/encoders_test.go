@@ -47,7 +47,8 @@ func TestDirectEncodersKeepThePromisesThroughFaults(t *testing.T) {
 	add("rtmp", func(g *cluster.Node, key string) []string { return []string{"-f", "flv", g.RTMPURL(key)} })
 	add("srt", func(g *cluster.Node, key string) []string { return []string{"-f", "mpegts", g.SRTURL(key)} })
 	add("upload", func(g *cluster.Node, key string) []string {
-		return []string{"-f", "hls", "-method", "PUT", g.URL() + "/live/" + key + "/index.m3u8"}
+		// Without an id of its own, the second run's first files would be retries of the first's.
+		return []string{"-f", "hls", "-method", "PUT", g.URL() + "/live/" + key + "/@" + g.Name + "/index.m3u8"}
 	})
 	var stops []func()
 	for _, e := range encoders {

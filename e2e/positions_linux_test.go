@@ -19,7 +19,6 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -88,12 +87,9 @@ func TestASegmentThatReachedACutOffGatewayIsAGapThoughItsEncoderMoves(t *testing
 	requireGapAfterAMove(t, false)
 }
 
-// See journal/positions-of-a-cut-off-gateway.md.
+// The next owner sees by the numbers that a file is missing.
 func TestASegmentThatReachedAGatewayThatReachesNobodyIsAGapThoughItsEncoderMoves(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, unplaced) {
-		return
-	}
 	requireGapAfterAMove(t, true)
 }
 

@@ -87,8 +87,7 @@ func TestAnUploaderMayReturnToAGatewayUnlessItWasReplaced(t *testing.T) {
 				continue
 			}
 			piece, _ := filler.Source(uint64(s.film), uint64(s.upload), 20<<10, 2000)
-			// Both films have the same address, numbers and timestamps, so only their ids tell them apart.
-			response, err := http.Post(fmt.Sprintf("%s/live/%s/@%d/%d.ts", g.URL(), account.StreamKey(name), s.film, s.upload), "video/mp2t", bytes.NewReader(piece))
+			response, err := http.Post(fmt.Sprintf("%s/live/%s/%d.ts", g.URL(), account.StreamKey(name), s.upload), "video/mp2t", bytes.NewReader(piece))
 			require.NoError(t, err)
 			response.Body.Close()
 			entries, err := n.viewer(name).read(g, "720p")

@@ -123,7 +123,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
-	g.uploads = upload.New(g.intake, g.id.Certificate.Name, g.Playlists, peers.NewForwarder(g.Peers))
+	g.uploads = upload.New(g.intake, &g.Pipeline, g.id.Certificate.Name, peers.NewForwarder(g.Peers))
 	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
 	g.apply(first)

@@ -128,7 +128,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 func (g *gateway) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", g.uploads)
-	mux.Handle("/push/", httppush.New(g.intake))
+	mux.Handle("/push/", httppush.New(g.intake, &g.Pipeline))
 	mux.Handle("/hls/", &hls.Handler{
 		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,
 		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.

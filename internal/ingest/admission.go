@@ -9,17 +9,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
-// An Admitter is a Pipeline that can make the checks of Start without starting anything.
-type Admitter interface {
-	// Admit returns the refusal that Start would give, if any. It leaves the channel's broadcast alone.
-	Admit(ctx context.Context, s Start) error
-}
-
-// An EndCounter is an Admitter whose channels' broadcasts can be ended by order. Start refuses a sender that was admitted before one.
-type EndCounter interface {
-	Ends(channel string) uint64
-}
-
 // ErrNoMedia refuses a peer that shook hands and sent no frame.
 var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address takes broadcasts only, so watch by HLS", ErrMalformed)
 
@@ -28,21 +17,18 @@ var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address tak
 func (s *Server) Admit(ctx context.Context, r *Request) error {
 	channel, err := s.Pipeline.Authorize(ctx, *r)
 	r.Channel, r.Came = channel, s.present()
-	admitter, ok := s.Pipeline.(Admitter)
-	if err != nil || !ok {
+	if err != nil {
 		return err
 	}
 	// Handshakes have a count of their own, so that players use up no start that the broadcast on air may need.
 	if err := s.Limits.AllowStart("handshakes of "+channel, time.Now()); err != nil {
 		return err
 	}
-	err = Persist(ctx, func(ctx context.Context) error {
-		return admitter.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
+	err = Persist(ctx, func(ctx context.Context) (err error) {
+		r.Ends, err = s.Pipeline.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
+		return err
 	})
 	r.Admitted = err == nil
-	if counter, ok := admitter.(EndCounter); ok {
-		r.Ends = counter.Ends(channel)
-	}
 	return err
 }
 

@@ -54,7 +54,8 @@ func cpuTime() time.Duration {
 func BenchmarkPush(b *testing.B) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	server := &http.Server{Handler: httppush.New(ingest.NewServer(&sink{}))}
+	gateway := new(sink)
+	server := &http.Server{Handler: httppush.New(ingest.NewServer(gateway), gateway)}
 	go server.Serve(listener) //nolint:errcheck // It returns when it is closed.
 	defer server.Close()
 	client, senders := publisher.NewHTTPClient(), make([]*publisher.Sender, 50)

@@ -58,10 +58,12 @@ type Broadcast struct {
 	// held is the cutter's memory. A whole segment takes its part along when it leaves.
 	held *budget.Hold
 
-	pace    *rate.Limiter
-	excuse  excuse
-	slots   chan struct{}
-	flights sync.WaitGroup
+	// pace limits the speed. A segment that left before its end is counted with the next, as unpacedMs, since only then is its length known.
+	pace      *rate.Limiter
+	unpacedMs int
+	excuse    excuse
+	slots     chan struct{}
+	flights   sync.WaitGroup
 	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
 	last, growing     *Flight
 	launched, written int

@@ -99,7 +99,11 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 	b.idle.Stop()
 	defer b.expectMore()
-	cost := b.excuse.discount(int(max(c.Header.NominalMs, minCostMs)), b.server.present(), b.realTime)
+	if c.Last {
+		b.unpacedMs += int(max(c.Ms, minCostMs))
+	}
+	cost := b.excuse.discount(b.unpacedMs, b.server.present(), b.realTime)
+	b.unpacedMs = 0
 	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
 	if p := b.request.Protocol; (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
 		b.server.Report(b.channel, errAhead)
@@ -182,7 +186,7 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 	}
 	_ = f.memory.Resize(f.stream.Memory()) // It does not grow.
 	if c.Last {
-		b.growing = nil
+		b.growing, b.unpacedMs = nil, int(max(c.Ms, minCostMs))
 		f.memory.Release()
 		b.seal(f)
 		b.expectMore()

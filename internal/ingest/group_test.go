@@ -135,9 +135,8 @@ func (m member) Forward(name string, r *http.Request) (*http.Response, error) {
 
 // A gateway is a member, or stands in for some of one's methods.
 type gateway interface {
-	ingest.Pipeline
-	upload.Group
-	upload.Gateways
+	ingest.Gateway
+	upload.Peers
 	join(*upload.Server)
 	name() string
 }
@@ -149,12 +148,12 @@ func (m member) join(s *upload.Server) { m.servers.Store(m.name(), s) }
 func serve(g gateway) *upload.Server { return serveAt(ingest.NewServer(g), g) }
 
 func serveAt(intake *ingest.Server, g gateway) *upload.Server {
-	s := upload.New(intake, g.name(), g, g)
+	s := upload.New(intake, g, g.name(), g)
 	g.join(s)
 	return s
 }
 
-// alone returns an upload server with a group of its own, whatever its intake's pipeline is.
+// alone returns the upload server of a pipeline whose requests never get as far as a playlist group.
 func alone(intake *ingest.Server) *upload.Server {
-	return serveAt(intake, member{newGroup(new(pipeline)), 1})
+	return upload.New(intake, intake.Pipeline.(ingest.Gateway), "alone", member{})
 }

@@ -43,7 +43,7 @@ type Request struct {
 	Remote    string
 	// Channel is set by Server.Admit, once the key is known to be good.
 	Channel string
-	// Admitted says that an Admitter has just passed this request, and need not judge it again.
+	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.
 	Admitted bool
 	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
 	Came    Arrival
@@ -52,7 +52,7 @@ type Request struct {
 	Flaw error
 	// Gone says that its connection broke before it was on air.
 	Gone bool
-	// Ends is what the Admitter had counted when it passed the request.
+	// Ends is what Admit had counted when it passed the request.
 	Ends uint64
 	// UploadEpoch is that of the channel's uploads, if this gateway asks as their owner.
 	UploadEpoch uint64
@@ -164,39 +164,44 @@ func (r Result) Outcome() push.Outcome {
 	return push.Listed
 }
 
-// A Pipeline turns sources into playlist entries. The gateway is one.
+// A Pipeline is all that a Server needs to take encoders' streams. A gateway is one, and so is the network as a publisher reaches it.
 type Pipeline interface {
 	// Authorize returns the channel of a stream key. It is cheap, and is asked for every request.
 	Authorize(ctx context.Context, r Request) (channel string, err error)
+	// Passphrase returns a channel's passphrase for SRT, or "" if it has none.
+	Passphrase(ctx context.Context, channel string) (string, error)
+	// Admit returns the refusal that Start would give, if any, and leaves the channel's broadcast alone.
+	// ends counts the channel's ends by order so far. Start refuses a sender that was admitted before another.
+	Admit(ctx context.Context, s Start) (ends uint64, err error)
+	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
+	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart and ErrNeedsWhole count only if another sender is on air.
+	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
 	Start(ctx context.Context, s Start) (playlist.Broadcast, error)
 	// Submit is called at a segment's first frame, and blocks until its position is decided. It is safe
 	// to repeat, with the same Stream or a new one for the same header, and a repeat buys nothing again.
 	Submit(ctx context.Context, s Segment) (Result, error)
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
-}
-
-// A Noter is a Pipeline that can start the deadline of a segment without taking it.
-type Noter interface {
-	// Note does not block. The segment becomes a gap on time, unless it is submitted somewhere.
-	Note(ctx context.Context, s *Segment)
-}
-
-// A Straggler is a Pipeline that knows when it runs late.
-type Straggler interface {
-	// Grace is how much longer than usual a sender should bear its silence.
-	Grace() time.Duration
-	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.
-	InTouch(channel string) bool
-}
-
-// A Reader is a Pipeline that can say how a channel's playlist stands now.
-type Reader interface {
+	// ReadPlaylist says how a channel's playlist stands now. If it fails, a new encoder is taken to have no rival.
 	ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error)
 }
 
-// A Lister is a Pipeline that can read its playlists. A decided segment is listed only once all before it are decided too.
-type Lister interface {
-	// AwaitListed returns a channel's playlist once it has the position, or has ended.
+// A Gateway is a Pipeline with what the signed push and HTTP uploads need too. Only a gateway serves those.
+type Gateway interface {
+	Pipeline
+	// CheckRoom returns the refusal that a channel's media is sure to get for want of room, before any is read.
+	// It needs only the header's Channel. With its place too, it passes a repeat of a segment that it has.
+	CheckRoom(h *proof.Header) error
+	// CheckOrder refuses an order that the channel's account has not signed. A nil order is a request with no signature.
+	CheckOrder(ctx context.Context, channel string, order proof.Statement) error
+	// Note starts the deadline of a segment without taking it, and does not block. The segment becomes a gap on time, unless it is submitted somewhere.
+	Note(ctx context.Context, s *Segment)
+	// Grace is how much longer than usual a sender should bear the gateway's silence.
+	Grace() time.Duration
+	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.
+	InTouch(channel string) bool
+	// AwaitListed returns a channel's playlist once it has the position, or has ended. A decided segment is listed only once all before it are decided too.
 	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
+	// ClaimUploads says who owns a channel's uploads, and what became of the last ones.
+	ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error)
 }

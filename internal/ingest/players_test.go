@@ -85,7 +85,9 @@ func (p *pipeline) number() uint64 {
 // A fullPipeline admits nobody.
 type fullPipeline struct{ pipeline }
 
-func (*fullPipeline) Admit(context.Context, ingest.Start) error { return ingest.ErrOverloaded }
+func (*fullPipeline) Admit(context.Context, ingest.Start) (uint64, error) {
+	return 0, ingest.ErrOverloaded
+}
 
 // The handshake is the only place where SRT can give a cause.
 func TestAnEncoderIsRefusedBeforeItSendsMedia(t *testing.T) {

@@ -108,7 +108,7 @@ func TestAnEncoderMayNumberAfresh(t *testing.T) {
 		{name: "the same long file", last: 300, sameBytes: true},
 		{name: "the same file from 100", first: 100, last: 110, again: 100, sameBytes: true},
 		{name: "the same short file after its end", last: 2, ended: true, sameBytes: true},
-		{name: "after beginning in mid-stream", first: 20, last: 22, sameBytes: true},
+		{name: "after beginning in mid-stream", first: 5, last: 7, sameBytes: true},
 		{name: "from 100 after a pause", first: 150, last: 152, again: 100, pause: 30 * time.Second},
 	} {
 		t.Run(c.name, func(t *testing.T) {

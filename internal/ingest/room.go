@@ -3,24 +3,7 @@ package ingest
 import (
 	"errors"
 	"net/http"
-
-	"github.com/tombola-live/tombola/proof"
 )
-
-// A RoomChecker is a Pipeline that can tell, before any media is read, that it has no room for a channel.
-type RoomChecker interface {
-	// CheckRoom needs only the header's Channel. With its place too, it passes a repeat of a segment that it has.
-	// starting says that the media would begin a broadcast, unless the channel is on air here.
-	CheckRoom(h *proof.Header, starting bool) error
-}
-
-// CheckRoom returns the refusal that a channel's media is sure to get for want of room, if any.
-func (s *Server) CheckRoom(h *proof.Header, starting bool) error {
-	if checker, ok := s.Pipeline.(RoomChecker); ok {
-		return checker.CheckRoom(h, starting)
-	}
-	return nil
-}
 
 // A Referral is a refusal by a gateway that knows whether another would do better.
 type Referral struct {

@@ -19,7 +19,7 @@ type referrer struct {
 	url string
 }
 
-func (r *referrer) CheckRoom(*proof.Header, bool) error {
+func (r *referrer) CheckRoom(*proof.Header) error {
 	return &ingest.Referral{Err: ingest.ErrOverloaded, URL: r.url}
 }
 

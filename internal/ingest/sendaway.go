@@ -32,13 +32,3 @@ type Successor struct {
 type Successors interface {
 	Of(ctx context.Context, channel string) Successor
 }
-
-// ReferIfStopping adds a channel's successor to a refusal by a server that is stopping.
-func (s *Server) ReferIfStopping(ctx context.Context, channel string, refusal error) error {
-	if s.Successors != nil && errors.Is(refusal, ErrStopping) {
-		if next := s.Successors.Of(ctx, channel); next.URL != "" {
-			return &Referral{Err: refusal, URL: next.URL}
-		}
-	}
-	return refusal
-}

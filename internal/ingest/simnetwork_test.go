@@ -20,6 +20,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -163,7 +164,9 @@ func (n *simNetwork) beginEpoch() {
 	for _, g := range n.started {
 		batch.Readings = append(batch.Readings, &pb.Reading{Clock: g.clock, Ms: n.ms(time.Now())})
 	}
-	n.machine.Apply(batch)
+	if len(n.machine.Apply(batch).Changed) > 0 {
+		n.follow()
+	}
 }
 
 // apply runs a command, or only the clock, and follows the playlist. It needs the lock.
@@ -298,6 +301,7 @@ func (n *simNetwork) failedToHold(gateway int, from, until time.Time) bool {
 
 // A simGateway is one start of a gateway. It is its server's pipeline, playlist groups and peers.
 type simGateway struct {
+	ingesttest.Lenient
 	*simNetwork
 	name    string
 	clock   uint64
@@ -318,7 +322,7 @@ func (n *simNetwork) startGateway(index int) {
 	g.alive, g.die = context.WithCancel(n.life)
 	g.intake = ingest.NewServer(g)
 	g.intake.Slept = g.sleptFor
-	g.uploads = upload.New(g.intake, g.name, g, g)
+	g.uploads = upload.New(g.intake, g, g.name, g)
 	n.gateways[index], n.started = g, append(n.started, g)
 }
 

@@ -33,13 +33,6 @@ var (
 	ErrHeavyStart = errors.New("another sender is on air, and this one's bitrate is over the channel's cap; it can take the channel with a segment that is within it")
 )
 
-// A Previewer is a Pipeline that can judge a stream before it has a broadcast.
-type Previewer interface {
-	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
-	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart and ErrNeedsWhole count only if another sender is on air.
-	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
-}
-
 // takeOver goes on air with a segment, and launches that. One that has lain unread may be a dead sender's, and one
 // without pictures may never get any. If the playlist group will not have it, the next is tried.
 func (b *Broadcast) takeOver(c segmenter.Chunk) error {
@@ -95,10 +88,6 @@ func flawOf(cutter *segmenter.Segmenter) error {
 
 // Preview returns the refusal that a first segment would get for what it holds, if any. It may set r.Flaw.
 func (s *Server) Preview(ctx context.Context, r *Request, c segmenter.Chunk) error {
-	previewer, ok := s.Pipeline.(Previewer)
-	if !ok {
-		return nil
-	}
 	header := *c.Header
 	header.Channel = ChannelOf(r.StreamKey)
 	var end *proof.Source
@@ -107,7 +96,7 @@ func (s *Server) Preview(ctx context.Context, r *Request, c segmenter.Chunk) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err := previewer.Preview(ctx, &header, c.Data, end)
+	err := s.Pipeline.Preview(ctx, &header, c.Data, end)
 	if errors.Is(err, ErrHeavyStart) || errors.Is(err, ErrNeedsWhole) {
 		r.Flaw, err = cmp.Or(r.Flaw, err), nil
 	}
@@ -209,13 +198,9 @@ func (b *Broadcast) rivalIsSilent() bool {
 
 // ReadPlaylist returns nil if it cannot be read within the time.
 func (s *Server) ReadPlaylist(ctx context.Context, channel string, within time.Duration) *playlist.View {
-	reader, ok := s.Pipeline.(Reader)
-	if !ok {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	view, err := reader.ReadPlaylist(ctx, channel)
+	view, err := s.Pipeline.ReadPlaylist(ctx, channel)
 	if err != nil {
 		return nil
 	}

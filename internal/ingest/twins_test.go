@@ -46,8 +46,7 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 	for name, c := range map[string]struct {
 		first, second func(seq int) []byte
 		host          string
-		// Each sends under an id of its own if they are alike.
-		alike bool
+		alike         bool
 	}{
 		"by timestamps": {first: plain, second: func(seq int) []byte { return piece(100+seq, 2000) }},
 		"by host":       {first: plain, second: rival, host: "192.0.2.7"},
@@ -55,27 +54,23 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 			first:  func(seq int) []byte { return counted(plain(seq), seq, 0) },
 			second: func(seq int) []byte { return counted(rival(seq), seq, 5) },
 		},
-		"by their ids alone": {first: plain, second: rival, alike: true},
+		"by nothing": {first: plain, second: rival, alike: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withUploads(t, func(u *uploads) {
 				var requests sync.WaitGroup
 				want := func(status, seq int, data []byte, host string) func() {
-					folder := ""
-					if c.alike {
-						folder = fmt.Sprintf("@%d/", status)
-					}
 					return func() {
-						w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", key, folder, seq), bytes.NewReader(data), "X-Forwarded-For", host)
+						w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%d.ts", key, seq), bytes.NewReader(data), "X-Forwarded-For", host)
 						assert.Equal(u.t, status, w.Code, "%d: %s", seq, w.Body)
 					}
 				}
-				if c.alike { // A new id would take the channel, so the second has had its turn.
-					u.request(http.MethodPut, "/live/"+key+"/@409/1.ts", bytes.NewReader(c.second(1)))
-				}
-				before := len(u.shape())
 				for seq := range 9 {
-					pair := []func(){want(http.StatusOK, seq, c.first(seq), ""), func() {}}
+					status := http.StatusOK
+					if c.alike && seq >= 3 && seq <= 6 {
+						status = http.StatusConflict
+					}
+					pair := []func(){want(status, seq, c.first(seq), ""), func() {}}
 					if seq >= 2 && seq <= 6 {
 						pair[1] = want(http.StatusConflict, seq, c.second(seq), c.host)
 					}
@@ -86,8 +81,11 @@ func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
 					time.Sleep(1980 * time.Millisecond)
 				}
 				requests.Wait()
-				assert.Len(u.t, u.shape(), before+9)
-				assert.Equal(u.t, slices.Repeat([]int{2000}, 8), u.shape()[before+1:])
+				if c.alike {
+					assert.Equal(u.t, []int{2000, 2000, 2000, -2000, 2000}, u.shape())
+				} else {
+					assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
+				}
 			})
 		})
 	}

@@ -90,19 +90,21 @@ func (b *Broadcast) heldSince(cut Arrival, c segmenter.Chunk) {
 
 // An excuse is how much media a sender may bring at once without being ahead of real time, because this process kept it waiting.
 type excuse struct {
-	// slept is how long the process had slept when the last segment began.
+	// slept is how long the process had slept when the last segment began, and woke says that it had only just woken then.
 	slept time.Duration
+	woke  bool
 	ms    int
 }
 
-// discount returns what a segment costs against the limit on speed. caughtUp says that the last one came in real time.
-func (e *excuse) discount(costMs int, now Arrival, caughtUp bool) int {
-	if caughtUp {
-		e.ms = 0
+// discount returns what a segment costs against the limit on speed. realTime says that the last one took its own length to come.
+func (e *excuse) discount(costMs int, now Arrival, realTime bool) int {
+	if realTime && !e.woke {
+		e.ms = 0 // The sender has caught up.
 	}
-	e.ms += int((now.slept - e.slept).Milliseconds())
+	asleep := now.slept - e.slept
+	e.slept, e.woke, e.ms = now.slept, asleep > playlist.UnreadLimit, e.ms+int(asleep.Milliseconds())
 	excused := min(e.ms, costMs)
-	e.slept, e.ms = now.slept, e.ms-excused
+	e.ms -= excused
 	return costMs - excused
 }
 
@@ -142,6 +144,13 @@ func (s *Server) newIdleTimer(expired func()) *idleTimer {
 		}
 	})
 	return t
+}
+
+// AfterAwake calls a function once the process has been awake for so long. It is not called once stop has returned.
+func (s *Server) AfterAwake(d time.Duration, expired func()) (stop func()) {
+	t := s.newIdleTimer(expired)
+	t.restart(d)
+	return t.Stop
 }
 
 func (t *idleTimer) restart(d time.Duration) {

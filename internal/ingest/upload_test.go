@@ -148,8 +148,8 @@ func TestUploadsThatOvertakeAreSorted(t *testing.T) {
 
 func TestAMissingUploadOrARestartIsADiscontinuity(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		u.ok(27, piece(27, 2000))
-		u.ok(29, piece(29, 2000))
+		u.ok(7, piece(7, 2000))
+		u.ok(9, piece(9, 2000))
 		u.ok(0, piece(0, 2000))
 		u.ok(1, piece(1, 2000))
 		assert.Equal(u.t, []int{2000, -2000, -2000, 2000}, u.shape())

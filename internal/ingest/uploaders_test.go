@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -278,7 +277,7 @@ func (s *story) play() {
 					variant = "low"
 				}
 			})
-			w := s.gateways[s.IntN(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name(variant, e.made-1)+"\n#EXT-X-ENDLIST\n"))
+			w := s.gateways[s.IntN(len(s.gateways))].request(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader(e.name(variant, e.made-1)+"\n#EXT-X-ENDLIST\n"), "X-Forwarded-For", e.host)
 			s.do(func() {
 				s.sent = append(s.sent, &sending{name: fmt.Sprintf("film %d closes", e.film), listed: true, status: w.Code})
 				s.note("film %d closes, %d", e.film, w.Code)
@@ -354,7 +353,9 @@ func (s *story) check() {
 	}
 	for _, segment := range s.group.listed() {
 		// A segment begins with its keyframe, though it may show only later pictures.
-		if f := owner[payloads(s.t, segment.Data)[0]]; !f.overruled {
+		if f := owner[payloads(s.t, segment.Data)[0]]; f == nil {
+			wrong = append(wrong, fmt.Sprint("position ", segment.Source.Position, " begins with no file's first picture"))
+		} else if !f.overruled {
 			got, frames = append(got, f.name), frames-int(segment.Source.Frames)
 		}
 	}
@@ -377,11 +378,7 @@ func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItMovesWhileAFileWaits
 	playStory(t, 352)
 }
 
-// See journal/whose-upload.md.
 func TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastAReplacedOnes(t *testing.T) {
-	if knownbug.Fails(t, "1800000168.ts: 409") {
-		return
-	}
 	playStory(t, 861)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
@@ -40,6 +41,7 @@ type submitted struct {
 
 // A pipeline has one channel. It fences as a playlist does, and keeps the segments that it lists.
 type pipeline struct {
+	ingesttest.Lenient
 	// header and submit, if set, run at a segment's first frame and at its trailer, and may refuse.
 	header func(ingest.Segment) error
 	submit func(submitted) error
@@ -189,7 +191,7 @@ func newWorld(t testing.TB, p *pipeline) *world {
 func routes(uploads *upload.Server) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
-	mux.Handle("/push/", httppush.New(uploads.Server))
+	mux.Handle("/push/", httppush.New(uploads.Server, uploads.Pipeline.(ingest.Gateway)))
 	return mux
 }
 

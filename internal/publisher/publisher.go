@@ -105,6 +105,18 @@ func (r remote) Authorize(_ context.Context, request ingest.Request) (string, er
 	return r.sender.channel, nil
 }
 
+// A publisher takes no SRT. It learns of every refusal from Start, which also previews, and has no playlist to read.
+
+func (remote) Passphrase(context.Context, string) (string, error) { return "", nil }
+
+func (remote) Admit(context.Context, ingest.Start) (ends uint64, err error) { return 0, nil }
+
+func (remote) Preview(context.Context, *proof.Header, []byte, *proof.Source) error { return nil }
+
+func (remote) ReadPlaylist(context.Context, string) (*playlist.View, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
 	return r.sender.start(ctx, s)
 }

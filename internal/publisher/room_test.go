@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (g *gateway) CheckRoom(*proof.Header, bool) error { return g.get().noRoom }
+func (g *gateway) CheckRoom(*proof.Header) error { return g.get().noRoom }
 
 func referTo(url string) behaviour {
 	return behaviour{noRoom: &ingest.Referral{Err: ingest.ErrOverloaded, URL: url}}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
@@ -29,6 +30,7 @@ const work, lastChunkWork = 400 * time.Millisecond, 50 * time.Millisecond
 
 // A gateway is the real push handler, on pipes, around a pipeline that takes its time.
 type gateway struct {
+	ingesttest.Lenient
 	conns  chan net.Conn
 	closed chan struct{}
 
@@ -145,8 +147,6 @@ func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 
 func (g *gateway) Grace() time.Duration { return g.get().grace }
 
-func (g *gateway) InTouch(string) bool { return false }
-
 func (g *gateway) End(context.Context, string, uint64, proof.Position) error { return g.get().refusal }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
@@ -198,7 +198,7 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		byAddress := map[string]*gateway{}
 		for i := range size {
 			g := &gateway{conns: make(chan net.Conn), closed: make(chan struct{})}
-			server := &http.Server{Handler: httppush.New(ingest.NewServer(g))}
+			server := &http.Server{Handler: httppush.New(ingest.NewServer(g), g)}
 			go server.Serve(g) //nolint:errcheck // It returns when it is closed.
 			defer server.Close()
 			address := fmt.Sprintf("gateway-%d.test:80", i)

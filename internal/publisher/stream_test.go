@@ -204,7 +204,7 @@ func TestAStreamThatBreaksOffIsTakenFromItsGateway(t *testing.T) {
 func TestARefusalPassesAProxyAtOnceAndKeepsTheConnections(t *testing.T) {
 	for _, http2 := range []bool{false, true} {
 		g := &gateway{behaviour: behaviour{refusal: ingest.ErrNoFunds}}
-		remotes, handler := make(chan string, 100), httppush.New(ingest.NewServer(g))
+		remotes, handler := make(chan string, 100), httppush.New(ingest.NewServer(g), g)
 		noting := func(next http.Handler) http.Handler {
 			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { remotes <- r.RemoteAddr; next.ServeHTTP(w, r) })
 		}
@@ -264,7 +264,8 @@ func TestAGatewayThatHasAskedForGraceIsNotLeftForAShortSilence(t *testing.T) {
 }
 
 func TestABrokenConnectionIsNoticedBeforeTheNextChunk(t *testing.T) {
-	server := httptest.NewServer(httppush.New(ingest.NewServer(new(gateway))))
+	g := new(gateway)
+	server := httptest.NewServer(httppush.New(ingest.NewServer(g), g))
 	defer server.Close()
 	failed := make(chan error, 100)
 	s, err := publisher.NewSender(publisher.SenderConfig{

@@ -16,7 +16,7 @@ import (
 // A gateway that uploads are forwarded to is pinged when it has been silent for pingAfter, and given up after forwardSilence in all.
 const pingAfter, forwardSilence = 300 * time.Millisecond, time.Second
 
-// A Forwarder is the upload.Gateways of a gateway.
+// A Forwarder is the upload.Peers of a gateway.
 type Forwarder struct {
 	watch     *Watch
 	transport *http.Transport

@@ -58,8 +58,8 @@ func (p *Pipeline) check(channel string) (refusal *admission.Refusal) {
 	return refusal
 }
 
-// CheckRoom implements ingest.RoomChecker.
-func (p *Pipeline) CheckRoom(h *proof.Header, _ bool) error {
+// CheckRoom implements ingest.Gateway.
+func (p *Pipeline) CheckRoom(h *proof.Header) error {
 	if _, repeat := p.submissions.Load(submissionKey{h.Channel, h.Broadcast, h.Position, false}); repeat {
 		return nil
 	}

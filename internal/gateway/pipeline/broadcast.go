@@ -69,7 +69,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 	return name, nil
 }
 
-// Passphrase implements srt.KeyHolder.
+// Passphrase implements ingest.Pipeline.
 func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
 	defer p.Registry.Want(channel)()
 	p.Registry.Refresh(ctx) // The channel or its key may be moments old.
@@ -134,8 +134,13 @@ func (p *Pipeline) awaitWorkers(ctx context.Context) error {
 	return nil
 }
 
-// Admit implements ingest.Admitter.
-func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
+// Admit implements ingest.Pipeline.
+func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) (ends uint64, err error) {
+	err = p.admit(ctx, s)
+	return p.Registry.Ends(s.Channel), err
+}
+
+func (p *Pipeline) admit(ctx context.Context, s ingest.Start) error {
 	if p.Peers.Draining() {
 		return errDraining
 	}
@@ -179,7 +184,7 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
 func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 	p.Registry.Refresh(ctx)
 	_, err := p.Authorize(ctx, s.Request)
-	if err == nil && p.Ends(s.Channel) > s.Ends {
+	if err == nil && p.Registry.Ends(s.Channel) > s.Ends {
 		return errStopped
 	}
 	return err
@@ -187,7 +192,7 @@ func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 
 // Start implements ingest.Pipeline.
 func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
-	admit := p.Admit
+	admit := p.admit
 	if s.Admitted {
 		admit = p.readmit
 	}
@@ -203,7 +208,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows,
-			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Registry.Ends(s.Channel),
 		},
 	})
 	if errors.Is(err, playlist.ErrYields) {

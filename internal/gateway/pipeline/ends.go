@@ -22,9 +22,6 @@ var (
 	errStopped   = ingest.Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
 )
 
-// Ends implements ingest.EndCounter.
-func (p *Pipeline) Ends(channel string) uint64 { return p.Registry.Ends(channel) }
-
 // Apply stops the encoders of channels that must end, and frees their room. The playlist group closes their playlists. A broadcast is admitted only
 // after a fresh read of the ledger, so one that began after the order has not been seen here yet.
 //

@@ -23,7 +23,7 @@ func (p *Pipeline) track(in *ingest.Segment) (forget func()) {
 	return p.Peers.Track(peers.Position{Header: in.Header, Upload: in.UploadPart(), End: expectedEnd(in, now), Whole: now.Trailer != nil})
 }
 
-// Note implements ingest.Noter. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
+// Note implements ingest.Gateway. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
 func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
 	now, header, last := in.Stream.Snapshot(), in.Header, &p.state(in.Header.Channel).noted
 	noted, end := &notedSegment{header.Broadcast, header.Position, now.Trailer != nil}, expectedEnd(in, now)

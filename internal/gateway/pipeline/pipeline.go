@@ -16,13 +16,12 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A Pipeline is the ingest.Pipeline of a gateway. Its fields are the rest of the gateway.
+// A Pipeline is the ingest.Gateway of a gateway. Its fields are the rest of the gateway.
 type Pipeline struct {
 	Network *identity.Network
 	// Incarnation signs this start's seals and delegated sources.
@@ -48,17 +47,7 @@ type Pipeline struct {
 	openBills atomic.Int64
 }
 
-var _ interface {
-	ingest.Pipeline
-	ingest.Admitter
-	ingest.RoomChecker
-	ingest.Noter
-	ingest.Lister
-	ingest.Reader
-	ingest.Straggler
-	ingest.Previewer
-	httppush.OrderChecker
-} = (*Pipeline)(nil)
+var _ ingest.Gateway = (*Pipeline)(nil)
 
 // A channelState is what the pipeline remembers of a channel.
 type channelState struct {
@@ -83,19 +72,24 @@ func (p *Pipeline) state(channel string) *channelState {
 	return stored.(*channelState)
 }
 
-// Grace implements ingest.Straggler.
+// Grace implements ingest.Gateway.
 func (p *Pipeline) Grace() time.Duration { return p.Playlists.Grace() }
 
-// InTouch implements ingest.Straggler.
+// InTouch implements ingest.Gateway.
 func (p *Pipeline) InTouch(channel string) bool { return p.Peers.InTouch(channel) }
 
-// ReadPlaylist implements ingest.Reader.
+// ReadPlaylist implements ingest.Pipeline.
 func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
 	return p.Playlists.Read(ctx, channel, nil)
 }
 
-// AwaitListed implements ingest.Lister.
+// AwaitListed implements ingest.Gateway.
 func (p *Pipeline) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error) {
 	view, err := p.Playlists.Read(ctx, channel, &position)
 	return view, passing(err)
+}
+
+// ClaimUploads implements ingest.Gateway.
+func (p *Pipeline) ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	return p.Playlists.ClaimUploads(ctx, channel, claim)
 }

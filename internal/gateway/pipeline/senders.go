@@ -11,7 +11,7 @@ import (
 
 // This file answers for senders that have no broadcast at this gateway.
 
-// Preview implements ingest.Previewer.
+// Preview implements ingest.Pipeline.
 func (p *Pipeline) Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error {
 	p.Registry.Refresh(ctx) // A cap may be moments old.
 	channel, err := p.channel(header.Channel, false)
@@ -38,7 +38,7 @@ func (p *Pipeline) Preview(ctx context.Context, header *proof.Header, first []by
 	return nil
 }
 
-// CheckOrder implements httppush.OrderChecker. Where the stream key alone can broadcast, it can also start and end.
+// CheckOrder implements ingest.Gateway. Where the stream key alone can broadcast, it can also start and end.
 func (p *Pipeline) CheckOrder(ctx context.Context, name string, order proof.Statement) error {
 	if order == nil {
 		p.Registry.Refresh(ctx) // The channel may have been made the publisher's only moments ago.

@@ -19,17 +19,15 @@ const pushBodyTimeout = 10 * time.Second
 
 type server struct {
 	*ingest.Server
+	gateway ingest.Gateway
 	// incarnation and began make up the clock that publishers are shown.
 	incarnation string
 	began       time.Time
-	// late is nil for a pipeline that is no Straggler.
-	late ingest.Straggler
 }
 
-// New returns the handler of /push/.
-func New(intake *ingest.Server) http.Handler {
-	s := &server{Server: intake, incarnation: rand.Text()[:10], began: time.Now()}
-	s.late, _ = intake.Pipeline.(ingest.Straggler)
+// New returns the handler of /push/. The gateway is the intake's pipeline.
+func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
+	s := &server{Server: intake, gateway: gateway, incarnation: rand.Text()[:10], began: time.Now()}
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
@@ -62,7 +60,7 @@ func (s *server) pushClock(w http.ResponseWriter, _ *http.Request) {
 func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 	_, channel, err := s.authorizePush(w, r)
 	if err == nil {
-		err = s.CheckRoom(&proof.Header{Channel: channel}, false)
+		err = s.gateway.CheckRoom(&proof.Header{Channel: channel})
 	}
 	if err != nil {
 		ingest.Refuse(w, err)
@@ -74,7 +72,7 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 func (s *server) showClock(w http.ResponseWriter) {
 	w.Header()[push.HeaderClock] = []string{push.Reading{Run: s.incarnation, Since: time.Since(s.began)}.String()}
 	delete(w.Header(), push.HeaderGrace)
-	if s.late != nil && s.late.Grace() > 0 {
-		w.Header()[push.HeaderGrace] = []string{strconv.FormatInt(s.late.Grace().Milliseconds(), 10)}
+	if grace := s.gateway.Grace(); grace > 0 {
+		w.Header()[push.HeaderGrace] = []string{strconv.FormatInt(grace.Milliseconds(), 10)}
 	}
 }

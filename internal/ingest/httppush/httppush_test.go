@@ -3,6 +3,7 @@ package httppush_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,17 +17,27 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A gateway is the handler, around a pipeline that lists whatever comes whole.
 type gateway struct {
-	ingest.Pipeline
+	ingesttest.Lenient
 	url    string
 	memory *budget.Budget
 	clock  push.Reading
 	listed chan ingest.Whole
+}
+
+func (*gateway) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
+	return playlist.Broadcast{}, errors.ErrUnsupported
+}
+
+func (*gateway) End(context.Context, string, uint64, proof.Position) error {
+	return errors.ErrUnsupported
 }
 
 func (*gateway) Authorize(_ context.Context, r ingest.Request) (string, error) {
@@ -48,7 +59,7 @@ const unfunded = 13
 
 func newGateway(t testing.TB) *gateway {
 	g := &gateway{memory: budget.New(8 << 20), listed: make(chan ingest.Whole, 1)}
-	server := httptest.NewServer(httppush.New(ingest.NewServerWithin(g, g.memory)))
+	server := httptest.NewServer(httppush.New(ingest.NewServerWithin(g, g.memory), g))
 	t.Cleanup(server.Close)
 	g.url = server.URL
 	_, header, _ := g.post(t, push.PathClock, nil)

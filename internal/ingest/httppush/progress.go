@@ -107,7 +107,7 @@ func (p *progress) tick() {
 		return
 	case p.channel == "" && p.arrived.Swap(false):
 		p.sign()
-	case p.channel != "" && p.server.late != nil && p.server.late.InTouch(p.channel):
+	case p.channel != "" && p.server.gateway.InTouch(p.channel):
 		// The publisher must not take a wait for silence. It goes on feeding any gateway that has the position.
 		p.w.WriteHeader(http.StatusProcessing)
 	}

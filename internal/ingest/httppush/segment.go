@@ -66,7 +66,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	case b.header.Channel != channel:
 		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, b.header.Channel)
 	}
-	if err := s.CheckRoom(&b.header.Header, false); err != nil {
+	if err := s.gateway.CheckRoom(&b.header.Header); err != nil {
 		return ingest.Result{}, err
 	}
 	if err := s.Limits.Acquire(channel); err != nil {
@@ -90,9 +90,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
 	}
 	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(b.sentMs)*time.Millisecond > staleAfter {
-		if noter, ok := s.Pipeline.(ingest.Noter); ok {
-			noter.Note(r.Context(), &seg)
-		}
+		s.gateway.Note(r.Context(), &seg)
 		for !b.whole {
 			if err := b.next(); err != nil {
 				return ingest.Result{}, err

@@ -21,20 +21,11 @@ import (
 
 // This file starts and ends a publisher's broadcast.
 
-// An OrderChecker is a Pipeline that knows whose key signs for a channel.
-type OrderChecker interface {
-	// CheckOrder refuses an order that the channel's account has not signed. A nil order is a request with no signature.
-	CheckOrder(ctx context.Context, channel string, order proof.Statement) error
-}
-
 func (s *server) checkOrder(ctx context.Context, channel string, order proof.Statement, signed *proof.Signed, signature []byte) error {
 	if copy(signed.Signature[:], signature) == 0 {
 		order = nil
 	}
-	if checker, ok := s.Pipeline.(OrderChecker); ok {
-		return checker.CheckOrder(ctx, channel, order)
-	}
-	return nil
+	return s.gateway.CheckOrder(ctx, channel, order)
 }
 
 // readJSON returns what follows the value.

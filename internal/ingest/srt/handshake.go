@@ -23,7 +23,6 @@ const oldLibrary = "its SRT library is older than 1.4.1; update the encoder, or 
 
 var (
 	errMode       = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
-	errPassphrase = fmt.Errorf("%w request: only a gateway takes SRT with a passphrase", ingest.ErrMalformed)
 	errPacketSize = fmt.Errorf("%w request: its SRT has an mss under %d", ingest.ErrMalformed, gosrt.MIN_MSS_SIZE)
 	errVersion    = fmt.Errorf("%w request: %s", ingest.ErrMalformed, oldLibrary)
 	errSameMedia  = errors.New("its last two connections were dropped for this")
@@ -36,8 +35,6 @@ func rejection(cause error) gosrt.RejectionReason {
 	switch {
 	case errors.Is(cause, errVersion):
 		return gosrt.REJ_VERSION
-	case errors.Is(cause, errPassphrase):
-		return gosrt.REJ_UNSECURE
 	case errors.Is(cause, errWrongPassphrase):
 		return gosrt.REJ_BADSECRET
 	case errors.Is(cause, errMode):

@@ -14,11 +14,6 @@ import (
 
 var errWrongPassphrase = fmt.Errorf("%w: the SRT passphrase is not this channel's", ingest.ErrUnauthorized)
 
-// A KeyHolder is a Pipeline that knows each channel's passphrase.
-type KeyHolder interface {
-	Passphrase(ctx context.Context, channel string) (string, error)
-}
-
 // EncryptedURL is like URL, but nothing secret travels in the clear.
 func EncryptedURL(address, channel, passphrase string) string {
 	return URL(address, channel) + "&passphrase=" + passphrase
@@ -33,11 +28,7 @@ func standIn(channel, passphrase string) string { return channel + "." + passphr
 
 // decrypt checks an encrypted caller's passphrase, and returns what stands for its stream key.
 func decrypt(ctx context.Context, p ingest.Pipeline, request gosrt.ConnRequest, channel string) (string, error) {
-	holder, ok := p.(KeyHolder)
-	if !ok {
-		return "", errPassphrase
-	}
-	passphrase, err := holder.Passphrase(ctx, channel)
+	passphrase, err := p.Passphrase(ctx, channel)
 	if err != nil {
 		return "", err
 	}

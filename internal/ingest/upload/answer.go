@@ -78,6 +78,8 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	defer a.mu.Unlock()
 	a.placed, a.last = a.placed || !f.GaveBack, max(a.last, f.Position)
 	switch {
+	case errors.Is(f.Err, context.DeadlineExceeded):
+		a.err, a.inDoubt = cmp.Or(a.err, errNoGroup), a.inDoubt || f.Opened
 	case f.Err != nil:
 		a.err, a.inDoubt = cmp.Or(a.err, f.Err), a.inDoubt || f.Opened || ingest.LostPosition(f.Err)
 	case f.Result.Gap:

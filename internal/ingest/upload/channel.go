@@ -60,9 +60,11 @@ type channel struct {
 	held    *budget.Hold
 	// uploads is the playlist group's answer when this gateway last became the owner.
 	uploads *playlist.Uploads
-	// troubled is when the playlist group last failed to answer in time, or the channel was taken from another gateway.
+	// troubled is when the playlist group last failed to answer in time, a file was read late, or the channel was taken from another gateway.
 	// A file that goes missing soon after was probably lost by the network, and so is a gap.
 	troubled time.Time
+	// twinsSeen is when two files last differed only in their bytes.
+	twinsSeen time.Time
 	// broadcast cuts the files. cutSerial is that of the last which it was given.
 	broadcast *ingest.Broadcast
 	cutSerial uint64
@@ -123,7 +125,7 @@ func (c *channel) knownOwner() string {
 func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 	defer cancel()
-	uploads, err := c.server.group.ClaimUploads(ctx, c.name, claim)
+	uploads, err := c.server.gateway.ClaimUploads(ctx, c.name, claim)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
 	}
@@ -267,6 +269,11 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return c.finishHead(f), nil
 	}
 	v, earlier := c.judge(f)
+	if v != repeat && v != start {
+		if err := c.awaitTwin(f); err != nil {
+			return reply{}, err
+		}
+	}
 	if v == stranger {
 		c.history.contested = time.Now()
 	}
@@ -275,7 +282,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 	if waited <= patience && c.mustYield(f, v) {
 		return reply{}, errNotYet
 	}
-	if !refused && (v == later || v == stranger || v == start && f.named.Number > 0) {
+	if !refused && (v == later || v == stranger || v == skipped || v == start && f.named.Number > 0) {
 		if err := c.awaitMissing(f, v, confirmed); err != nil {
 			return reply{}, err
 		}
@@ -303,7 +310,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
 	now := c.server.Awake()
 	switch {
-	case v != start && !c.history.overdue(time.Now()):
+	case (v == later || v == stranger) && !c.history.overdue(time.Now()):
 		f.lastCall = time.Time{}
 		return errNotYet
 	case now.Sub(f.readAt) > patience/2:

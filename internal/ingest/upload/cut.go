@@ -46,6 +46,9 @@ func (c *channel) join(f *file) (reply, error) {
 	if err := c.goOn(f); err != nil {
 		return reply{}, err
 	}
+	if f.readLate || c.server.Unread(f.Came) > overtaking {
+		c.troubled = time.Now()
+	}
 	if time.Since(c.troubled) < patience {
 		c.broadcast.SkipPositions(c.history.missing(&f.described))
 	}
@@ -74,7 +77,7 @@ func (c *channel) newEntry(f *file, arrived time.Time) *entry {
 	c.dropHead()
 	h := &c.history
 	e := &entry{arrived: arrived, UploadRecord: playlist.UploadRecord{Serial: h.nextSerial(), Broadcast: h.broadcast, File: f.described, First: len(h.run()) == 0}}
-	h.add(e)
+	h.add(e, time.Now())
 	c.cutSerial = e.Serial
 	c.beginFile(c.broadcast, f, e)
 	return e

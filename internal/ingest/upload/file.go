@@ -29,6 +29,8 @@ type file struct {
 	// program is the one that was read, among several.
 	program mpegts.Selection
 	arrival arrival
+	// readLate says that it had reached a gateway long before it was read here.
+	readLate bool
 
 	// It joined the queue at joined, and was whole at readAt, which the queue's lock guards. Both are on the clock of ingest.Server.Awake.
 	joined, readAt time.Time
@@ -37,6 +39,8 @@ type file struct {
 	// awaitedSince is when the read began that now waits for its sender, on that clock. It is nil if none does.
 	awaitedSince atomic.Pointer[time.Time]
 
+	// hasTwin says that another file differs from it only in its bytes. The channel's lock guards it.
+	hasTwin bool
 	// firstFrame is when that came. head is set if the broadcast was given the start of this request.
 	firstFrame time.Time
 	head       *headStart
@@ -84,6 +88,7 @@ func (f *file) read(held *budget.Hold) error {
 	f.describe(demuxer.Counters())
 	f.described.Hash = binary.BigEndian.Uint64(hash.Sum(nil)) | 1
 	f.program, f.arrival = demuxer.Selected(), f.body.arrived()
+	f.readLate = time.Since(f.arrival.at) > overtaking
 	return nil
 }
 

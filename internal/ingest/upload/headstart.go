@@ -49,7 +49,7 @@ func (c *channel) stream(f *file, pictureBegun bool) {
 		return
 	}
 	now := time.Now()
-	if f.head == nil && c.head == nil && !c.server.stopping() && c.history.find(&f.described) == nil {
+	if f.head == nil && c.head == nil && !c.server.stopping() && !c.hasTwins() && c.history.find(&f.described) == nil {
 		if v, _ := c.history.judge(&f.described, now, now); v == next {
 			f.head = &headStart{entry: c.newEntry(f, now), file: f}
 			c.head = f.head

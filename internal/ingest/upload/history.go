@@ -21,6 +21,8 @@ type history struct {
 	onAir     bool
 	// heard is when the sender on air last brought media, be it an uploader or a stream.
 	heard time.Time
+	// moved is when the cursor last did here.
+	moved time.Time
 	// contested is when a second sender last showed itself. refused is the last file that was turned away, or nil.
 	contested time.Time
 	refused   *playlist.UploadFile
@@ -33,8 +35,9 @@ type history struct {
 type entry struct {
 	playlist.UploadRecord
 	arrived time.Time
-	// answer is nil if another owner took it.
-	answer *answer
+	// inherited says that it is from the group's record. answer is nil unless it was cut here.
+	inherited bool
+	answer    *answer
 }
 
 // An outsider is a sender that has lost the channel, or was refused it. It reads no answers, so it may well go on sending.
@@ -109,9 +112,9 @@ func (h *history) knows(sender uint32) bool {
 }
 
 // add moves the cursor.
-func (h *history) add(e *entry) {
+func (h *history) add(e *entry, now time.Time) {
 	h.entries = append(slices.Delete(h.entries, 0, max(len(h.entries)+1-playlist.RememberedUploads, 0)), e)
-	h.heard, h.refused = e.arrived, nil
+	h.heard, h.moved, h.refused = e.arrived, now, nil
 	if old := len(h.entries) - 1 - repliedUploads; old >= 0 {
 		h.entries[old].dropRenditions()
 	}
@@ -126,7 +129,7 @@ func (e *entry) dropRenditions() {
 // begin notes a new broadcast, which replaces the uploader on air and any that was waiting.
 func (h *history) begin(broadcast uint64, now time.Time) {
 	if cursor := h.cursor(); cursor != nil && h.sending(now) {
-		h.oust(&cursor.File, now)
+		h.oust(&cursor.File, cursor.arrived)
 		h.contested = now
 	}
 	for _, o := range h.outsiders {
@@ -155,12 +158,35 @@ func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outs
 		o.ordered = o.ordered && now.Sub(o.heard) < playlist.OffAir+length(&o.last)
 		// An id is enough, unless it is on air again or begins anew.
 		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		byMedia := now.Sub(o.heard) < playlist.Silence && (comesAfter(&o.from, f) || comesAfter(&o.last, f))
-		if (byID || byMedia) && (found == nil || o.ordered) {
+		if (byID || o.mayHaveMade(f, now)) && (found == nil || o.fitsBetter(f, found)) {
 			found = o
 		}
 	}
 	return found
+}
+
+// distance is how far a file is from being the outsider's last or next.
+func (o *outsider) distance(f *playlist.UploadFile) time.Duration {
+	if sameFile(&o.last, f) {
+		return 0
+	}
+	return f.Begin.Sub(o.last.End).Abs()
+}
+
+// fitsBetter chooses between two outsiders that may have made a file. If only one is under an order, that must hold.
+func (o *outsider) fitsBetter(f *playlist.UploadFile, other *outsider) bool {
+	if o.ordered != other.ordered {
+		return o.ordered
+	}
+	return o.distance(f) < other.distance(f)
+}
+
+// mayHaveMade reports whether a file's number and timestamps are the outsider's, if that has gone on in real time.
+func (o *outsider) mayHaveMade(f *playlist.UploadFile, now time.Time) bool {
+	silence := now.Sub(o.heard)
+	newer := comesAfter(&o.last, f) && f.Begin.Sub(o.last.End) <= silence+longestFile
+	overtaken := comesAfter(&o.from, f) && comesAfter(f, &o.last) && o.last.Begin.Sub(f.End) <= longestFile || sameFile(f, &o.last) && o.last != o.from
+	return silence < playlist.Silence && (newer || overtaken)
 }
 
 // refuse notes a file that is turned away because another sender has the channel.
@@ -169,7 +195,10 @@ func (h *history) refuse(f playlist.UploadFile, now time.Time) *outsider {
 	if o == nil {
 		o = h.oust(&f, now)
 	}
-	h.contested, h.refused, o.last, o.heard = now, &f, f, now
+	if !comesAfter(&f, &o.last) || comesAfter(&o.last, &f) {
+		o.last = f
+	}
+	h.contested, h.refused, o.heard = now, &f, now
 	return o
 }
 
@@ -178,7 +207,7 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 	old := h.entries
 	h.entries, h.broadcast, h.onAir, h.heard = nil, uploads.Broadcast.Number, uploads.OnAir, now.Add(-uploads.Quiet)
 	for _, record := range uploads.Records {
-		e := &entry{UploadRecord: record, arrived: now.Add(-record.Age)}
+		e := &entry{UploadRecord: record, arrived: now.Add(-record.Age), inherited: true}
 		if own := newest(old, &record.File); own != nil && own.Serial == record.Serial && own.answer != nil && !own.answer.failed() {
 			e.answer, own.answer = own.answer, nil
 		}

@@ -96,13 +96,9 @@ func (c *channel) awaitOutcome(f *file, r reply) (partial bool, err error) {
 
 // awaitShown returns once the playlist has reached a position, which it does only when all before it are decided too.
 func (c *channel) awaitShown(ctx context.Context, position proof.Position) error {
-	lister, ok := c.server.Pipeline.(ingest.Lister)
-	if !ok {
-		return nil
-	}
 	var view *playlist.View
 	err := ingest.Persist(ctx, func(ctx context.Context) (err error) {
-		view, err = lister.AwaitListed(ctx, c.name, position)
+		view, err = c.server.gateway.AwaitListed(ctx, c.name, position)
 		return err
 	})
 	if err != nil || view.Next() <= position {

@@ -37,7 +37,7 @@ type request struct {
 }
 
 func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
+	defer s.limitReading(w)()
 	r := &request{
 		Request: ingest.Request{StreamKey: hr.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: hr.RemoteAddr, Came: s.Arrival()},
 		ctx:     context.WithoutCancel(hr.Context()), http: hr, unsized: hr.ContentLength < 0,
@@ -52,6 +52,17 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 		http.Error(w, err.Error(), statusDeclined)
 	default:
 		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
+	}
+}
+
+// limitReading gives a body uploadTimeout to arrive, not counting any pause of this process.
+func (s *Server) limitReading(w http.ResponseWriter) (served func()) {
+	connection := http.NewResponseController(w)
+	stop := s.AfterAwake(uploadTimeout, func() { _ = connection.SetReadDeadline(time.Now()) })
+	began := s.Awake()
+	return func() {
+		stop()
+		_ = connection.SetReadDeadline(time.Now().Add(uploadTimeout - s.Awake().Sub(began))) // net/http reads what is left.
 	}
 }
 
@@ -80,7 +91,7 @@ func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
 			s.Note(r.Channel, err)
 		}
 	}()
-	if err := s.CheckRoom(&proof.Header{Channel: r.Channel}, true); err != nil {
+	if err := s.gateway.CheckRoom(&proof.Header{Channel: r.Channel}); err != nil {
 		return err
 	}
 	if err := s.Limits.Acquire(r.Channel); err != nil {

@@ -128,7 +128,7 @@ func (c *channel) findOwner(r *request, failed string) (string, error) {
 func (s *Server) passOn(w http.ResponseWriter, r *request, c *channel) error {
 	c.awaitFinished() // The next owner would fence what has no position yet.
 	for tries := 0; r.role == direct && tries < maxMoves; tries++ {
-		name, url := s.gateways.Heir(r.ctx, r.Channel)
+		name, url := s.peers.Heir(r.ctx, r.Channel)
 		if name == "" {
 			break
 		}
@@ -186,7 +186,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)},
 		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
 	}
-	answer, err := s.gateways.Forward(gateway, out)
+	answer, err := s.peers.Forward(gateway, out)
 	if err != nil {
 		if err := r.body.failure(); err != nil {
 			return err

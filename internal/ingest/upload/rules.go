@@ -45,13 +45,15 @@ const (
 // judge also returns the entry that a repeat repeats.
 func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict, *entry) {
 	earlier, outsider := h.find(f), h.outsiderOf(f, now)
-	suspect := earlier != nil || outsider != nil || now.Sub(h.contested) < playlist.OffAir
+	// A low number may be a restart's, and after a silence any number may be one of another run or round.
+	ambiguous := f.Number <= 1 && len(h.run()) > 1 || h.overdue(arrived)
+	suspect := earlier != nil || outsider != nil || ambiguous || now.Sub(h.contested) < playlist.OffAir
 	cursor := h.cursor()
 	// A file that an earlier broadcast had may be that one's retry, however well it fits.
 	borrowed := earlier != nil && cursor != nil && earlier.Broadcast != cursor.Broadcast
 	keptOut := outsider != nil && h.keepsOut(outsider, arrived, now)
 	switch follows := cursor != nil && h.follows(f, suspect); {
-	case follows && !borrowed:
+	case follows && !borrowed, earlier == nil && h.sending(arrived) && h.wrapsWithoutClock(f):
 		return next, nil
 	case follows:
 		return later, nil
@@ -61,8 +63,10 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 		return ousted, nil
 	case earlier == nil && h.hasSkipped(f, arrived, now):
 		return skipped, nil
-	case cursor != nil && h.mayFollowLater(f):
+	case cursor != nil && h.mayFollowLater(f, arrived):
 		return later, nil
+	case h.mayBeLateFirst(f, arrived):
+		return stranger, nil // Only whether the cursor moves on tells it from a restart.
 	case f.Number == 0 && !h.isVariant(f, arrived), !h.knows(f.Sender):
 		return start, nil
 	}
@@ -76,23 +80,25 @@ func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {
 // mayBeOwn reports whether a file that fits an outsider may be from the cursor's sender even so, as when that is the same encoder after a restart.
 func (h *history) mayBeOwn(f *playlist.UploadFile, o *outsider, arrived time.Time) bool {
 	cursor := h.cursor()
-	switch stillSends := o.last != o.from; {
-	case cursor == nil, stillSends && signsOf(&o.last, f).has(sameAddress|nextNumber|adjoiningClock):
+	switch stillSends := o.last != o.from || arrived.Sub(o.heard) < length(&o.last)+dueSlack; {
+	case cursor == nil, stillSends && o.distance(f) < f.Begin.Sub(cursor.File.End).Abs():
 		return false
-	case h.mayFollowLater(f):
+	case h.mayFollowLater(f, arrived):
 		inRealTime := f.End.Sub(cursor.File.End) <= arrived.Sub(h.heard)+dueSlack
 		return inRealTime || h.isClose(f)
 	}
 	return h.hasSkipped(f, arrived, arrived) && comesAfter(f, &cursor.File)
 }
 
-// habit returns the signs by which the cursor followed the file before it.
+// habit returns the signs by which the cursor's sender's files follow each other, as the last pair showed that had none missing between them.
 func (h *history) habit() signs {
 	run := h.run()
-	if len(run) < 2 {
-		return sameAddress | nextNumber | adjoiningClock
+	for i := len(run) - 1; i > 0; i-- {
+		if found := signsOf(&run[i-1].File, &run[i].File); found&(nextNumber|adjoiningClock) != 0 {
+			return found | samePattern
+		}
 	}
-	return signsOf(&run[len(run)-2].File, &run[len(run)-1].File) | samePattern
+	return sameAddress | nextNumber | adjoiningClock
 }
 
 // follows reports whether a file is the cursor's next. A suspect one must have every sign that its sender's files have had.
@@ -107,21 +113,29 @@ func (h *history) follows(f *playlist.UploadFile, suspect bool) bool {
 		return true
 	case suspect:
 		return false
-	case found.has(nextNumber):
-		return found.has(sameAddress) || found.has(samePattern|adjoiningClock)
 	}
-	// Where every file has the same timestamps, nothing tells a wrap from a restart, and nothing is lost by going on.
-	return f.Number == 0 && found.has(sameAddress) && len(run) > 1 && resetsClock(&run[len(run)-2].File, cursor) && resetsClock(cursor, f)
+	return found.has(sameAddress|nextNumber) || found.has(samePattern|nextNumber|adjoiningClock)
+}
+
+// wrapsWithoutClock reports whether a file 0 is from a sender whose files all have the same timestamps.
+// Nothing then tells a wrap from a restart, and nothing is lost by going on.
+func (h *history) wrapsWithoutClock(f *playlist.UploadFile) bool {
+	run := h.run()
+	if f.Number != 0 || len(run) < 2 {
+		return false
+	}
+	before, cursor := &run[len(run)-2].File, &run[len(run)-1].File
+	return signsOf(cursor, f).has(sameAddress) && resetsClock(before, cursor) && resetsClock(cursor, f)
 }
 
 // mayFollowLater reports whether a file would follow the cursor, but for some that are missing.
-func (h *history) mayFollowLater(f *playlist.UploadFile) bool {
+func (h *history) mayFollowLater(f *playlist.UploadFile, arrived time.Time) bool {
 	cursor := &h.cursor().File
 	found, address := signsOf(cursor, f), h.habit()&sameAddress
 	if len(h.run()) == 1 {
 		address &^= sameStem // One file does not show whether its sender's names have dates.
 	}
-	return found.has(address) && (found.has(nextNumber) || comesAfter(cursor, f))
+	return found.has(address) && (found.has(nextNumber) && h.sending(arrived) || comesAfter(cursor, f))
 }
 
 // isClose reports whether a later file may just have overtaken a few.
@@ -160,8 +174,8 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 		if liesBetween(before, f, after) {
 			return after.Number <= before.Number+maxLost || h.sending(now)
 		}
-		if after.Number < before.Number {
-			return false // Earlier numbers are those of the round before a wrap.
+		if after.Number < before.Number && resetsClock(before, after) {
+			return false // Nothing tells the numbers before this wrap from those after it.
 		}
 	}
 	if len(run) == 0 || !h.sending(now) {
@@ -172,8 +186,18 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 	if f.Number >= oldest.File.Number || !signsOf(&oldest.File, f).has(samePattern|sameHost) || comesAfter(&run[len(run)-1].File, f) {
 		return false
 	}
-	// But an encoder that restarts counts from 0 or 1. Such a file is late only if the broadcast has just begun without it.
-	return f.Number > 1 || oldest.File.Number <= maxLost && arrived.Sub(oldest.arrived) < retryWithin && comesAfter(f, &oldest.File)
+	// But an encoder that restarts counts from 0 or 1.
+	return f.Number > 1 || h.mayBeLateFirst(f, arrived) && h.moved.After(arrived)
+}
+
+// mayBeLateFirst reports whether a file 0 or 1 would fit before a broadcast that has just begun without it.
+func (h *history) mayBeLateFirst(f *playlist.UploadFile, arrived time.Time) bool {
+	run := h.run()
+	if f.Number > 1 || !h.onAir || len(run) == 0 || arrived.Sub(run[0].arrived) >= retryWithin {
+		return false
+	}
+	first := &run[0].File
+	return f.Number < first.Number && first.Number <= maxLost && comesAfter(f, first) && !resetsClock(f, first)
 }
 
 // overdue reports whether the sender on air, if any, is late with its next file or segment.
@@ -186,6 +210,9 @@ func (h *history) overdue(now time.Time) bool {
 func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, now time.Time) bool {
 	if v == later && h.isClose(f) && h.outsiderOf(f, now) == nil {
 		return false
+	}
+	if cursor := h.cursor(); cursor != nil && cursor.inherited {
+		return false // The group's clock stands still in an outage, so that file may be much older than it seems.
 	}
 	return h.onAir && h.heard.Sub(arrived) > dueSlack
 }

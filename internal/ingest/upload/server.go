@@ -12,16 +12,10 @@ import (
 	"sync"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
-// A Group is the channels' playlist groups.
-type Group interface {
-	ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error)
-}
-
-// Gateways are the network's other gateways.
-type Gateways interface {
+// Peers are the network's other gateways.
+type Peers interface {
 	// Heir returns the name and the base URL of one that can go on with a channel. They are empty if there is none.
 	Heir(ctx context.Context, channel string) (name, url string)
 	// Forward sends a request to that gateway's Server.Forwarded. It fails within about a second if the gateway is silent.
@@ -35,9 +29,9 @@ type Server struct {
 	// Forwarded takes the requests that other gateways forward. Nobody else may reach it.
 	Forwarded http.Handler
 
-	name     string
-	group    Group
-	gateways Gateways
+	name    string
+	gateway ingest.Gateway
+	peers   Peers
 
 	// serving ends when Drain is called. broadcasts counts those that have not finished.
 	serving    context.Context
@@ -50,9 +44,9 @@ type Server struct {
 	requests map[*request]chan struct{}
 }
 
-// New returns the server of the gateway with this name, which begins its broadcasts at intake.
-func New(intake *ingest.Server, name string, group Group, gateways Gateways) *Server {
-	s := &Server{Server: intake, name: name, group: group, gateways: gateways, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
+// New returns the server of the gateway with this name, which is the intake's pipeline.
+func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
+	s := &Server{Server: intake, name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s

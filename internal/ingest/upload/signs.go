@@ -12,7 +12,7 @@ const (
 	// near is how far a file's timestamps may be from adjoining the last one's.
 	near = 500 * time.Millisecond
 	// A file that is missing may have been as long as keyframes may be apart.
-	longestFile = 10 * time.Second
+	shortestFile, longestFile = 100 * time.Millisecond, 10 * time.Second
 	// After numbers have wrapped, they do not show how many files are missing. Up to longestWrapSkip of media may be.
 	longestWrapSkip = 30 * time.Second
 )
@@ -84,7 +84,8 @@ func comesAfter(last, f *playlist.UploadFile) bool {
 		return gap >= -tolerance(last) && gap <= longestWrapSkip
 	}
 	missing := time.Duration(min(f.Number-last.Number-1, 1<<20))
-	return resetsClock(last, f) || gap >= -tolerance(last) && gap <= near+missing*max(longestFile, length(last))
+	least, most := max(missing-maxLost, 0)*shortestFile-tolerance(last), near+missing*max(longestFile, length(last))
+	return resetsClock(last, f) && missing <= playlist.RememberedUploads || gap.Abs() <= tolerance(last) || least <= gap && gap <= most
 }
 
 // liesBetween reports whether a file fits the hole between two that were listed one after the other.
@@ -93,7 +94,7 @@ func liesBetween(a, f, b *playlist.UploadFile) bool {
 		return false
 	}
 	if a.Number < b.Number {
-		return a.Number < f.Number && f.Number < b.Number
+		return a.Number < f.Number && f.Number < b.Number && (!comesAfter(a, b) || comesAfter(a, f) && comesAfter(f, b))
 	}
 	return f.Begin.Sub(a.End) >= -tolerance(a) && b.Begin.Sub(f.End) >= -tolerance(f) // The numbers have wrapped.
 }

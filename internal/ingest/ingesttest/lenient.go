@@ -1,0 +1,53 @@
+// Package ingesttest helps tests stand in for a gateway.
+package ingesttest
+
+import (
+	"context"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Lenient has all methods of an ingest.Gateway but Authorize, Start, Submit and End. It refuses no stream, and keeps no playlist.
+type Lenient struct{}
+
+// Passphrase knows none.
+func (Lenient) Passphrase(context.Context, string) (string, error) { return "", nil }
+
+// Admit admits all.
+func (Lenient) Admit(context.Context, ingest.Start) (ends uint64, err error) { return 0, nil }
+
+// Preview passes all.
+func (Lenient) Preview(context.Context, *proof.Header, []byte, *proof.Source) error { return nil }
+
+// ReadPlaylist finds none.
+func (Lenient) ReadPlaylist(context.Context, string) (*playlist.View, error) {
+	return nil, playlist.ErrUnknownChannel
+}
+
+// CheckRoom always has some.
+func (Lenient) CheckRoom(*proof.Header) error { return nil }
+
+// CheckOrder passes all.
+func (Lenient) CheckOrder(context.Context, string, proof.Statement) error { return nil }
+
+// Note does nothing.
+func (Lenient) Note(context.Context, *ingest.Segment) {}
+
+// Grace asks for none.
+func (Lenient) Grace() time.Duration { return 0 }
+
+// InTouch never vouches for a wait.
+func (Lenient) InTouch(string) bool { return false }
+
+// AwaitListed says at once that the playlist has passed the position.
+func (Lenient) AwaitListed(_ context.Context, _ string, position proof.Position) (*playlist.View, error) {
+	return &playlist.View{First: position + 1}, nil
+}
+
+// ClaimUploads has no playlist group to ask.
+func (Lenient) ClaimUploads(context.Context, string, playlist.UploadClaim) (*playlist.Uploads, error) {
+	return nil, ingest.ErrUnavailable
+}
