@@ -267,6 +267,9 @@ func TestEncodersSendByRTMPSAndEncryptedSRT(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "clip.ts")
 	require.NoError(t, os.WriteFile(file, clipSegments(1).Bytes(), 0o600))
 	send := func(format string, address any) exited {
+		to, err := url.Parse(address.(string))
+		require.NoError(t, err)
+		require.Equal(t, gateway.Host, to.Hostname(), "only this network may be dialled")
 		return runProgram(t, exec.CommandContext(bounded(t), "ffmpeg", "-v", "error", "-nostdin", "-re", "-i", file, "-c", "copy", "-f", format, address.(string)))
 	}
 	var c, rotated object

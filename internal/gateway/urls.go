@@ -20,22 +20,22 @@ func (c *Config) completeURLs() (err error) {
 	return nil
 }
 
-// findHTTPSURL names the https port by a host of the gateway's own, and if it can by one that the certificate covers.
+// findHTTPSURL names the https port by the host that staff gave. Without one, it prefers a host that the certificate covers.
 func (c *Config) findHTTPSURL() (string, error) {
 	listening, port, err := net.SplitHostPort(c.HTTPS)
 	if err != nil {
 		return "", errors.New("gateway.https must be a host:port, such as 0.0.0.0:443")
+	}
+	at := func(host string) string { return "https://" + strings.TrimSuffix(net.JoinHostPort(host, port), ":443") }
+	if given, err := url.Parse(c.URL); err == nil && given.Hostname() != "" {
+		return at(given.Hostname()), nil
 	}
 	config, err := loadTLS(*c)
 	if err != nil {
 		return "", err
 	}
 	certificate, _ := config.GetCertificate(nil) // It has just been read.
-	var hosts []string
-	if given, err := url.Parse(c.URL); err == nil {
-		hosts = append(hosts, given.Hostname())
-	}
-	hosts = slices.Concat(hosts, []string{listening}, certificate.Leaf.DNSNames)
+	hosts := slices.Concat([]string{listening}, certificate.Leaf.DNSNames)
 	for _, address := range certificate.Leaf.IPAddresses {
 		hosts = append(hosts, address.String())
 	}
@@ -46,5 +46,5 @@ func (c *Config) findHTTPSURL() (string, error) {
 		return "", errors.New("the certificate does not say what this gateway is called; set gateway.url, such as https://gateway-1.example.com")
 	}
 	covered := slices.IndexFunc(hosts, func(host string) bool { return certificate.Leaf.VerifyHostname(host) == nil })
-	return "https://" + strings.TrimSuffix(net.JoinHostPort(hosts[max(covered, 0)], port), ":443"), nil
+	return at(hosts[max(covered, 0)]), nil
 }

@@ -21,6 +21,7 @@ func TestAGatewayWithHTTPSGivesSendersThat(t *testing.T) {
 		"nothing is":             {"10.0.0.1:8443", "", nil, "https://10.0.0.1:8443", ""},
 		"on every address":       {":443", "", []string{"*.test", "ingest.test", "a.test"}, "https://a.test", ""},
 		"its url is plain":       {":8443", "http://b.test:8080", []string{"a.test", "b.test"}, "http://b.test:8080", "https://b.test:8443"},
+		"its url is not covered": {":8443", "http://10.0.0.1:8080", []string{"a.test"}, "http://10.0.0.1:8080", "https://10.0.0.1:8443"},
 		"its url is a proxy's":   {":8443", "https://b.test", []string{"a.test"}, "https://b.test", ""},
 	} {
 		config := Defaults()
