@@ -57,6 +57,8 @@ func (r *record) write(ctx context.Context, gateways []*gateway) error {
 }
 
 func (r *record) read(ctx context.Context, gateways []*gateway, reads *atomic.Int64) error {
+	// Views share their entries, which never change. So one at an address that was checked is not compared again.
+	checked := map[*playlist.Entry]bool{}
 	for i := 0; ctx.Err() == nil; i++ {
 		least := proof.Position(r.next.Load())
 		var wait *proof.Position
@@ -79,6 +81,10 @@ func (r *record) read(ctx context.Context, gateways []*gateway, reads *atomic.In
 			if v.Entries[j].Position != v.First+proof.Position(j) {
 				return fmt.Errorf("%s: position %d is out of order", r.channel, v.Entries[j].Position)
 			}
+			if checked[&v.Entries[j]] {
+				continue
+			}
+			checked[&v.Entries[j]] = true
 			if err := r.learn(v.Entries[j]); err != nil {
 				return err
 			}
@@ -101,7 +107,7 @@ func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 	}
 	simnet.Run(t, "through homes", func(t *testing.T) {
 		c := newCluster(t, 3, 2)
-		alternate(t, c, c.gatewaysWithHomes(fewGateways+1))
+		alternate(t, c, c.gatewaysWithHomes(homesPerGroup+2))
 	})
 }
 

@@ -50,6 +50,8 @@ type Gateway struct {
 type Homes struct {
 	client *Client
 	near   func() []Gateway
+	// few is fewGateways, except in tests.
+	few int
 	// byGroup has each group's homes. It has none for a group of which this gateway is one.
 	byGroup atomic.Pointer[[][]*homeLink]
 	guests  guests
@@ -60,7 +62,7 @@ type Homes struct {
 
 // NewHomes returns a reader that asks the leaders until it is run. near returns the other gateways that this one reaches, in its own site.
 func NewHomes(client *Client, near func() []Gateway) *Homes {
-	h := &Homes{client: client, near: near, fetched: map[string]*fetched{}, guests: guests{all: map[*guest]struct{}{}}}
+	h := &Homes{client: client, near: near, few: fewGateways, fetched: map[string]*fetched{}, guests: guests{all: map[*guest]struct{}{}}}
 	h.byGroup.Store(new(make([][]*homeLink, client.Groups())))
 	return h
 }
@@ -95,7 +97,7 @@ func (h *Homes) choose(ctx context.Context, running *sync.WaitGroup, old map[Gat
 	for group := range byGroup {
 		rendezvous.Sort(all, strconv.Itoa(group), func(g Gateway) rendezvous.Node { return rendezvous.NodeOf(g.Name) })
 		homes := all[:min(len(all), homesPerGroup)]
-		if len(all) <= fewGateways || slices.Contains(homes, self) {
+		if len(all) <= h.few || slices.Contains(homes, self) {
 			continue
 		}
 		for _, g := range homes {

@@ -27,7 +27,7 @@ type homePort struct {
 	close        func()
 }
 
-// gatewaysWithHomes returns gateways that all know each other, once each has a link to its homes.
+// gatewaysWithHomes returns gateways that all know each other, once each has a link to its homes. They use homes however few they are.
 func (c *cluster) gatewaysWithHomes(n int) (all []*gateway) {
 	var known []Gateway
 	for i := range n {
@@ -38,6 +38,7 @@ func (c *cluster) gatewaysWithHomes(n int) (all []*gateway) {
 		g.homes = NewHomes(g.Client, func() []Gateway {
 			return slices.DeleteFunc(slices.Clone(known), func(other Gateway) bool { return other.Name == g.name })
 		})
+		g.homes.few = min(n-1, fewGateways)
 		go relay(c.t.Context(), front, port.Addr().String(), &g.port.frozen, &g.port.deaf)
 		go func() { _ = transport.Serve(ctx, port, g.id.ServerTLS(c.network.Key), nil, g.homes.Protocol()) }()
 		all, known = append(all, g), append(known, Gateway{g.name, g.port.address})
@@ -82,7 +83,7 @@ func (c *cluster) watchers(channel string) (n int) {
 func TestTheLeaderServesOnlyTheHomesHoweverManyGatewaysRead(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 2)
-		all := c.gatewaysWithHomes(4 * homesPerGroup)
+		all := c.gatewaysWithHomes(fewGateways + 2)
 		guest, _ := guestAndHomes(all)
 		_, err := guest.Read(guest.ctx(), "c", nil)
 		require.ErrorIs(t, err, playlist.ErrUnknownChannel)
@@ -108,7 +109,7 @@ func TestTheLeaderServesOnlyTheHomesHoweverManyGatewaysRead(t *testing.T) {
 
 func TestACrowdAtOneGatewayMakesAFewFetches(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		all := newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1)
+		all := newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1)
 		guest, _ := guestAndHomes(all)
 		guest.start("c", 1)
 		var readers sync.WaitGroup
@@ -130,7 +131,7 @@ func TestACrowdAtOneGatewayMakesAFewFetches(t *testing.T) {
 
 func TestAReadThatJoinsAnAnswerOnItsWayShowsWhatCameSince(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		all := newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1)
+		all := newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1)
 		guest, homes := guestAndHomes(all)
 		guest.start("c", 1)
 		go func() { _, _ = guest.Read(t.Context(), "c", new(proof.Position(0))) }()
@@ -157,7 +158,7 @@ func TestAHomeInTroubleDelaysItsReadersOnlyBriefly(t *testing.T) {
 		for _, failed := range []int{1, homesPerGroup} {
 			simnet.Run(t, fmt.Sprint(failed, " ", name), func(t *testing.T) {
 				c := newCluster(t, 1, 1)
-				guest, homes := guestAndHomes(c.gatewaysWithHomes(fewGateways + 1))
+				guest, homes := guestAndHomes(c.gatewaysWithHomes(homesPerGroup + 1))
 				guest.start("c", 1)
 				waiting := make(chan error)
 				go func() { _, err := guest.Read(t.Context(), "c", new(proof.Position(0))); waiting <- err }()
@@ -186,7 +187,7 @@ func TestReadersGoBackToAHomeThatWakes(t *testing.T) {
 	for _, pause := range []time.Duration{time.Second, 2 * linkTimeout} {
 		simnet.Run(t, pause.String(), func(t *testing.T) {
 			c := newCluster(t, 1, 1)
-			guest, homes := guestAndHomes(c.gatewaysWithHomes(fewGateways + 1))
+			guest, homes := guestAndHomes(c.gatewaysWithHomes(homesPerGroup + 1))
 			guest.start("c", 1)
 			homes[0].port.frozen.Store(true)
 			require.Empty(t, guest.playlist(nil))
@@ -201,7 +202,7 @@ func TestReadersGoBackToAHomeThatWakes(t *testing.T) {
 func TestASlowLedgerOrAnElectionSendsNoReaderToTheLeader(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 1)
-		all := c.gatewaysWithHomes(fewGateways + 1)
+		all := c.gatewaysWithHomes(homesPerGroup + 1)
 		guest, _ := guestAndHomes(all)
 		guest.start("c", 1)
 		freeze := func(frozen bool) {
@@ -220,7 +221,7 @@ func TestASlowLedgerOrAnElectionSendsNoReaderToTheLeader(t *testing.T) {
 
 func TestAReadOutlastsItsFetch(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
-		guest, _ := guestAndHomes(newCluster(t, 1, 1).gatewaysWithHomes(fewGateways + 1))
+		guest, _ := guestAndHomes(newCluster(t, 1, 1).gatewaysWithHomes(homesPerGroup + 1))
 		guest.start("c", 1)
 		time.AfterFunc(2*fetchLimit+time.Second, func() { _, _ = guest.decide(t.Context(), source("c", 1, 0), time.Now()) })
 		require.Equal(t, "0", guest.playlist(new(proof.Position(0))))
