@@ -40,7 +40,7 @@ One run each of 300 channels with eight reads a segment at random gateways, on f
 - *Every gateway gets every change, through a tree.* Not built. It has no work for a read at all, but at 60,000 channels each gateway would take 100 Mbit/s and keep 600 MB.
 
 With 12 real gateways, a reader's longest wait was 212, 217 and 257 ms when its home was frozen, 12 ms when that was killed, and 8 ms when calm.
-A run of 14 gateways in which homes were frozen, killed and cut off, and the leader killed, had no stall and a clean audit.
+One run of `scenarios/homes-lost.yaml` had no stall and a clean audit.
 
 `playlist-homes.patch` has the variants of the table, behind environment variables.
 
