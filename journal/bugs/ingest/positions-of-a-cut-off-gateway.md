@@ -19,4 +19,4 @@ It does so in the poll that decides whether to send encoders away, and before th
 **Cost.** One more request between gateways every 250 ms while one is cut off. Viewers of a channel that moves see one more gap, where they saw a jump. The retry of an upload that was refused there is checked in full, and stays a gap if it comes after its 6 s.
 
 **What is left.** A gateway that reaches neither the group nor any gateway that does can tell nobody, and RTMP, SRT and uploads carry nothing from one gateway to the next. To the rest of the network that is the same as an encoder that stopped.
-`TestASegmentThatReachedAGatewayThatReachesNobodyIsAGapThoughItsEncoderMoves` shows it, and is marked as expected to fail.
+`TestASegmentThatReachedAGatewayThatReachesNobodyIsAGapThoughItsEncoderMoves` showed it. It passes since [uploads have one owner](../../decisions/ingest/upload-owner.md), who sees by the numbers that a file is missing. Streams have no numbers, so for them it stays.

@@ -1,5 +1,7 @@
 # An upload that waited for the one before it was listed after its 6 s
 
+Replaced in part by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
 **Found by** the outside checker's `starved` and `links`, as segments that were still missing over 6 s after they were sent, and were then listed. A model traced all 32 of five runs.
 
 **How it showed.** Every one was an HTTP upload. The checker counts from when a file's first request began.
@@ -40,5 +42,5 @@ Then a gateway was paused with an upload in hand, and the upload was sent to ano
 | 5.5 s | Listed whole at 5.6 s | 503 |
 
 Today's listings were all within the first try's 6 s. The change lost them, probably because the scheduler does not start what a segment of that age is unlikely to finish. That is worse than a late listing, so it is left out.
-A cure must give the scheduler a fresh segment and the group the old deadline, which changes how a stored `Start` replays. `TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline` is marked as failing.
+A cure must give the scheduler a fresh segment and the group the old deadline, which changes how a stored `Start` replays. `TestAnUploadThatIsSentAgainElsewhereKeepsItsDeadline` passes now.
 Where the first gateway never reached the group, no fix is possible.

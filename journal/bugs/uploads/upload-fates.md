@@ -1,5 +1,7 @@
 # What became of an upload
 
+Replaced by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
 The design behind several fixes. Each has a page of its own, which links here.
 
 ## What was wrong

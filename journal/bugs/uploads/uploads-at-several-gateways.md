@@ -1,5 +1,7 @@
 # Uploads that took turns at gateways were lost in a short pause of the ledger
 
+Replaced by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
 **Found by** a model-run test of the clients, as a lead. It was then shown on real processes.
 
 **How it showed.** An uploader sent each file to the next of three gateways, as behind a plain load balancer. In a pause of 3 s, one or two files got 503, and were never listed. One that stayed with its gateway lost none.

@@ -1,5 +1,7 @@
 # Whose an upload is
 
+Replaced by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
 The design behind several fixes. Model-run tests of the clients found the bugs, with plain ffmpeg and no fault.
 
 ## How it showed
@@ -82,4 +84,4 @@ It now waits only for numbers from the last that this gateway took. `TestOnlyThe
 One story of the first 1,500 goes wrong, with or without that change. A new encoder, whose numbers are the time of day, starts 22 s after a replaced one has stopped, and its first two files get 409.
 By my reading it is taken for that one: it has the same address, and 64 missing files may account for any clock in the next quarter of an hour.
 The cure is to give no `byClock` across more missing files than the time since the last allows. `Attribute` is in the log, so that would change how stored logs replay, and it needs a new version of the log.
-`TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastAReplacedOnes` is marked as expected to fail.
+`TestOnlyTheUploaderOnAirIsListedAndLosesNothingThoughItsNumbersLeapPastAReplacedOnes` passes now.

@@ -1,5 +1,7 @@
 # An uploader whose numbers wrap loses files
 
+Replaced by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
 **Found by** a model-run test of the clients. `21d8135` did not have it.
 
 **How it showed.** With ffmpeg's `stream_segment` and `-segment_wrap 5`, uneven keyframes gave a gap with no fault. A gateway that was paused for 4 s across a wrap lost one or two files, with no gap.

@@ -1,6 +1,8 @@
 # An uploader whose numbers wrap is replaced by itself
 
-**Found by** a model-run test of the clients. `21d8135` did not have it. It is open.
+Replaced by [one owner and one cursor](../../decisions/ingest/upload-owner.md).
+
+**Found by** a model-run test of the clients. `21d8135` did not have it.
 
 **How it shows.** With ffmpeg's `-segment_wrap 5`, each wrap makes a discontinuity, and the events `ended` (`replaced`) and `resumed`. It also lost files, which is [a bug of its own](wrapped-numbers-lose-files.md).
 
@@ -12,4 +14,4 @@ A gateway could add an offset to the numbers by itself. But another gateway woul
 Two ways without a new version were thought through, and not built. Letting an adjoining file follow on whatever its number is not enough: the fates, the freeing of positions, the doubts and the gateway's queue all order by number.
 The group could keep the round in the high bits of each number. But a lease or a listing has no timestamps, so its round would be a guess.
 
-**Test.** `TestAnUploaderWhoseNumbersWrapKeepsItsBroadcast`, in `internal/ingest`, is marked as failing.
+**Test.** `TestAnUploaderWhoseNumbersWrapKeepsItsBroadcast`, in `internal/ingest`, passes now.

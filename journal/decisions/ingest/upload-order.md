@@ -1,5 +1,7 @@
 # What an upload's answer means, and telling a retry from a restart
 
+Replaced in part by [one owner and one cursor](upload-owner.md).
+
 ## 200 came before the listing
 
 An upload was answered when its segments were decided. A playlist shows a position only once all before it are decided, which after a fault can be
