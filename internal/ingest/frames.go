@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -68,29 +69,32 @@ func (c *FrameCounts) change(channel string, apply func(*FrameCount)) {
 	apply(count)
 }
 
-func (f *FrameCount) drop(what, cause string, count int) {
+// drop also logs a cause when it first comes, which is all that a publisher's user sees of it.
+func (f *FrameCount) drop(channel, what, cause string, count int) {
 	if count == 0 {
 		return
 	}
-	// A rendition has one entry, with the latest cause: that quotes a keyframe interval, which may vary.
+	// The pipeline logs a rendition. It has one entry, with the latest cause: that quotes a keyframe interval, which may vary.
 	i := slices.IndexFunc(f.Drops, func(d Drop) bool { return d.What == what && (d.Cause == cause || what == DroppedRendition) })
 	if i >= 0 {
 		count += f.Drops[i].Count
 		f.Drops = slices.Delete(f.Drops, i, i+1)
+	} else if what != DroppedRendition && troubleLog.Allow() {
+		slog.Info("part of a stream is dropped", "channel", channel, "what", what, "cause", cause)
 	}
 	f.Drops = slices.Insert(f.Drops[:min(len(f.Drops), maxDrops-1)], 0, Drop{what, cause, count, f.changed})
 }
 
 // Drop notes something that a channel's viewers do not get.
 func (c *FrameCounts) Drop(channel, what, cause string, count int) {
-	c.change(channel, func(f *FrameCount) { f.drop(what, cause, count) })
+	c.change(channel, func(f *FrameCount) { f.drop(channel, what, cause, count) })
 }
 
 func (c *FrameCounts) add(channel string, t segmenter.Tally) {
 	c.change(channel, func(f *FrameCount) {
 		f.In, f.Out = f.In.Add(t.In), f.Out.Add(t.Out)
-		f.drop(DroppedVideo, string(t.Cause), t.Dropped.Pictures)
-		f.drop(DroppedAudio, string(t.Cause), t.Dropped.Sounds)
+		f.drop(channel, DroppedVideo, string(t.Cause), t.Dropped.Pictures)
+		f.drop(channel, DroppedAudio, string(t.Cause), t.Dropped.Sounds)
 	})
 }
 

@@ -1,12 +1,21 @@
 package ingest
 
 import (
+	"context"
 	"slices"
 	"strings"
 )
 
+// A TrackFinder is a Pipeline of one channel that is no Reader, and has another way to learn what tracksOnAir asks.
+type TrackFinder interface {
+	TracksOnAir(ctx context.Context) (video, audio bool)
+}
+
 // tracksOnAir says which tracks the channel's viewers are playing, if its playlist is open.
 func (b *Broadcast) tracksOnAir() (video, audio bool) {
+	if finder, ok := b.server.Pipeline.(TrackFinder); ok {
+		return finder.TracksOnAir(b.ctx)
+	}
 	view := b.server.ReadPlaylist(b.ctx, b.channel, rivalCheck)
 	if view == nil || view.Ended {
 		return false, false
