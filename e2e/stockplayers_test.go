@@ -122,7 +122,7 @@ func TestStockPlayersOutlastOrdinaryTrouble(t *testing.T) {
 		playFilm(t, 30, 40, "-f", "flv", c.RTMPURL)
 		players.showAll(30, 34)
 	})
-	story("timestamps that wrap", n.createChannel("wrap", "--ladder", "240p:240:400"), func(t *testing.T, c channel, players stockPlayers) {
+	story("timestamps that wrap", n.createChannel("wrap", "--ladder", "240p:240:400"), func(_ *testing.T, c channel, players stockPlayers) {
 		players.watchAWrap(c)
 		players.showAll(4, 20)
 	})

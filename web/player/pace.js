@@ -12,6 +12,8 @@ const memoryMs = 120_000;
 const behindAfter = 3;
 /** Speed makes up less than this many seconds, and a jump makes up more. */
 const jumpAfter = 5;
+/** A change of speed can be heard, so it begins only for this many seconds, and then makes up all of them. */
+const tolerance = 0.3;
 const speeds = { slower: 0.95, normal: 1, faster: 1.1 };
 
 /** @param {{seconds: number, at: number}} noted */
@@ -54,9 +56,9 @@ export class Pace {
    */
   steer(video, lag) {
     if (!Object.values(speeds).includes(video.playbackRate)) return;
-    let speed = speeds.normal;
-    if (lag > this.delay + 0.15) speed = speeds.faster;
-    if (lag < this.delay - 0.6) speed = speeds.slower;
+    const correction = lag > this.delay ? speeds.faster : speeds.slower;
+    const corrects = video.playbackRate === correction || Math.abs(lag - this.delay) > tolerance;
+    const speed = corrects ? correction : speeds.normal;
     if (video.playbackRate !== speed) video.playbackRate = speed;
   }
 }
