@@ -66,7 +66,7 @@ gateway:
   cdn_url: ""
   # Bounds the process, and so its channels and connections. 0 means half of the memory of the machine, or of its cgroup.
   memory_mb: 0
-  # How long a segment may stay listed. This keeps six of 2 s.
+  # How long a segment may stay listed. This keeps six of 2 s. While the encoder is away, the last three stay a minute longer.
   window: 13.5s
   # A URL that must approve each broadcast, after its stream key has. "" means none.
   auth_webhook: ""

@@ -1,5 +1,7 @@
 # Checking proofs in a browser
 
+Replaced in part by [one loop fetches the player's video](player-feed.md).
+
 ## No build step
 
 `go install` cannot run npm, and no third-party bundle is committed. So the player is ES modules, typed in JSDoc and

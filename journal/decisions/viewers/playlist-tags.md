@@ -1,5 +1,7 @@
 # What playlists declare, and the time
 
+Replaced in part by [what stock players need](stock-players.md).
+
 ## The problem
 
 Every attribute was measured on the last 26 s. On a still picture a higher rung could take fewer bits than a lower one, and a player that joined then had its rungs in the wrong order for good.

@@ -1,0 +1,52 @@
+# What stock players need
+
+Model-run tests played hls.js 1.7, Shaka Player 5.3, video.js 8 and Chromium 156's own player through ordinary events. Five stopped or froze one of them, and a sixth was found on the way.
+The causes are from Shaka's debug log, Chromium's media log, and the source of both.
+
+## An open playlist must not be empty
+
+It emptied 13.5 s into an encoder's absence. hls.js and Chromium never played again.
+
+| Option | Why not |
+|---|---|
+| List a gap every 2 s, as the standard advises | A publisher signs its own positions, and goes on with the next when it returns. Each gap is also an event that says video was lost |
+| Keep the entries, and mark them as gaps once their bytes go | A position would change from a segment to a gap |
+| Hold the request, or answer 503 | hls.js gives up after a few tries |
+| **Keep the last three listed, and their bytes held** | Taken |
+
+A holder cannot see the playlist without a read, so it goes by positions: it keeps and repairs a segment until it holds one that is three later, for at most a minute more.
+That costs three segments for 45 s more after every broadcast, about a fifth of a live channel's share. A channel on air holds no more than before.
+All four players then outlasted absences of 25 and 52 s, and a page that joined in the middle of one played on.
+
+## Dates must run on exactly
+
+Dates moved by up to 20 ms a segment toward the arrival times. Two faults of Shaka's had that one cause.
+
+- **A reconnect froze it for 7 s.** Shaka closes a leap of the dates at a discontinuity, if it can attach the new segments to those that it has. It compares their starts for equality, so one date that is 1 ms off makes it rebuild the whole list ever after. That path takes the leap off twice.
+- **It stopped where timestamps wrap.** It gives MPEG-TS to the browser as it is, and sets a new offset whenever a date differs from the timestamps. That resets the browser's count of wraps, and not Shaka's own.
+
+I first took the wrap for a fault in our segments, since ffmpeg's own HLS played. But ours played too, as a plain list with no dates. ffmpeg's dates are exact.
+Dates now ignore arrival times within 1 s. The cost is that they can be that much off.
+
+**Still open.** A change of quality also resets the count, so Shaka stops at its first after a wrap. It does so on ffmpeg's HLS too, and `mediaSource.forceTransmux` cures it. A discontinuity at each wrap should as well. That was not tried: the manual promises none, and at a reconnect one costs Chromium and video.js about 1.5 s.
+A change to a rendition that Shaka has not loaded since a reconnect places it by the raw dates, and repeated 4 s in three runs, though not in a fourth. Only false dates, or none, would avoid that.
+
+## Chromium gets playlists of its own
+
+| Fault | Cause | Its playlists |
+|---|---|---|
+| A last segment of under 1 s killed it | It looks for the segment whose date is within 1 s of the last one's end, and finds that one again | Have no dates |
+| It failed if it joined at a broadcast's start | With nothing left to fetch when it starts, it reloads once, and needs a new segment | `index` waits for three |
+| Any gap killed it | It skips holes of under 2 s only | Have a discontinuity at each gap, and another rendition for one that is left out |
+
+For the short segment, leaving out only its own date does nothing, since Chromium adds up the durations. Leaving out all dates while it is last would make two reads of one position differ. Declaring it as 1 s long is false, and would break uploads of 0.5 s. Having no dates at all would cost every other player's users.
+So `index.m3u8` varies by `Accept-Encoding`, which Chromium's media loader sets in its own way. Only the index varies, so a cache that ignores `Vary` gives a viewer the other form, which is no worse than before.
+
+The added discontinuities are not counted once they leave, which the standard forbids. Counting them needs a field in the ledger. No stall showed at that moment.
+
+**A reload that waits, which lost.** Chromium also fails when it resumes from a pause and the one reload has nothing new: four players of four did within two pauses, and three of three on ffmpeg's HLS.
+[This patch](chromium-held-reload.patch) holds a reload whose `If-None-Match` names the current playlist. With its weak tag, four of four still failed. With a strong one, two of two survived six pauses, but Chromium sent it with only every second request, and a cache would not pass it on.
+
+**A wrong guess.** Chromium seemed to die at one reconnect in four. The test's page had let the browser pause a muted video, and read another player's picture in its place.
+
+It still fails if more than three segments appear between two reloads, since it skips to the last three and leaves itself a hole. That was seen once, after a stall of 7 s.
