@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -52,14 +51,17 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 }
 
 // filingTurn returns after how many reads a gateway files a verdict on another's dispute. One gateway has the first
-// such turn, and each later turn has twice as many, so the last of 255 files after ten reads.
+// such turn, and each later turn has four times as many, so the last of 341 files after seven reads.
 func filingTurn(cheat proof.Key, self string, gateways []*v1.Gateway) int {
-	index := slices.IndexFunc(gateways, func(g *v1.Gateway) bool { return g.GetName() == self })
-	rank := uint(len(gateways))
-	if index >= 0 {
-		rank = (uint(index) + uint(binary.BigEndian.Uint16(cheat[:]))) % uint(len(gateways))
+	rank := len(gateways)
+	if index := slices.IndexFunc(gateways, func(g *v1.Gateway) bool { return g.GetName() == self }); index >= 0 {
+		rank = (index + int(binary.BigEndian.Uint16(cheat[:]))) % len(gateways)
 	}
-	return firstTurn + bits.Len(rank+1)
+	turn := firstTurn + 1
+	for sharing := 1; rank >= sharing; sharing *= 4 {
+		rank, turn = rank-sharing, turn+1
+	}
+	return turn
 }
 
 // awaitConviction returns once the registry shows the cheat's ban, or all that came of this gateway's own filing, or ctx has ended.

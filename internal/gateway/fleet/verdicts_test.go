@@ -109,17 +109,17 @@ func TestFewGatewaysFileAVerdictHoweverSlowTheLedgerIs(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := &court{cheat: proof.Key{9, 9}, latency: trouble.latency, downUntil: time.Now().Add(trouble.outage)}
 				c.hear(t, all)
-				require.LessOrEqual(t, c.calls.Load(), int64(3))
+				require.LessOrEqual(t, c.calls.Load(), int64(5), "the first two turns")
 			})
 		})
 	}
 }
 
-func TestTheLastGatewaysInLineFileAVerdictWithinThreeSeconds(t *testing.T) {
+func TestTheLastGatewaysInLineFileAVerdictWithinTwoSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &court{latency: 10 * time.Millisecond}
-		go c.hear(t, func(turn int) bool { return turn == 10 })
-		time.Sleep(3 * time.Second)
+		go c.hear(t, func(turn int) bool { return turn == 7 })
+		time.Sleep(2 * time.Second)
 		require.True(t, c.banned.Load())
 		time.Sleep(time.Second)
 	})

@@ -1,5 +1,7 @@
 # A verdict acts at once
 
+Replaced in part by [one conviction for each cheat](one-conviction.md): gateways no longer all file.
+
 ## The problem
 
 A referee filed a conviction before it answered a dispute, so that its death could not lose the finding. That tied every dispute to the referee's own way to the ledger.
