@@ -7,26 +7,37 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
 var ledgerCountLines = regexp.MustCompile(`(?m)^tombola_ledger_(?:calls_total\{.*method="(\w+)"\}|(evidence_bytes)_total) (\S+)$`)
 
-// meterLedger records what a ledger node has counted from the start of the warm-up to the end of the load. Of one that restarted, it has only the last life.
+// meterLedger records what a ledger node counts from the start of the warm-up to the end of the load. One that is killed loses at most a window's counts.
 func (h *Host) meterLedger(ctx context.Context, node *cluster.Node) {
-	read := func(at record.Time) map[string]uint64 {
-		if !h.clock.Sleep(ctx, at) {
-			return nil
+	var process *cluster.Process
+	var last map[string]uint64
+	for at := -h.Plan.Warmup; h.clock.Sleep(ctx, min(at, h.Plan.Duration)); at += scenario.Seconds(h.Plan.WindowS) {
+		running := node.Process()
+		if metrics, err := get(ctx, node.OpsURL()+"/metrics"); err == nil && running == node.Process() {
+			counts := parseLedgerCounts(metrics)
+			if process == nil {
+				last = counts
+			} else if running != process {
+				last = nil
+			}
+			h.recordGrowth(last, counts)
+			process, last = running, counts
 		}
-		metrics, _ := get(ctx, node.OpsURL()+"/metrics") // A node with a fault is left out.
-		return parseLedgerCounts(metrics)
+		if at >= h.Plan.Duration {
+			return
+		}
 	}
-	process, first := node.Process(), read(-h.Plan.Warmup)
-	for name, count := range read(h.Plan.Duration) {
-		if node.Process() == process {
-			count -= first[name]
-		}
-		if count > 0 {
-			h.record.Write(&record.LedgerCount{Name: name, Count: count})
+}
+
+func (h *Host) recordGrowth(before, after map[string]uint64) {
+	for name, count := range after {
+		if count > before[name] {
+			h.record.Write(&record.LedgerCount{Name: name, Count: count - before[name]})
 		}
 	}
 }

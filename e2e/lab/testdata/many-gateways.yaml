@@ -16,6 +16,6 @@ faults:
 targets:
   incomplete: null
   cheats.caught: {min: 4}
-  ledger.convict_calls_per_cheat: {max: 10}
+  ledger.convict_calls_per_cheat: {min: 1, max: 10}
   ledger.lists_per_s: {max: 40}   # Four a second from the referee to each node, and between any two nodes, make 36.
   ledger.calls_per_gateway_s: {max: 16}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -107,7 +108,7 @@ func TestASlowLeaderIsAskedOnceAndWaitedFor(t *testing.T) {
 		})
 		_, err := c.Inspect(t.Context(), &pb.InspectRequest{})
 		require.NoError(t, err)
-		require.Equal(t, 1, f.attempts["a"])
+		require.Equal(t, 1, f.counts()["a"])
 	})
 }
 
@@ -116,7 +117,7 @@ func TestARefusalIsNotRetried(t *testing.T) {
 		f, c := newFake(func(string, time.Duration) string { return "refuse" })
 		_, err := c.Sync(t.Context(), &pb.SyncRequest{})
 		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err))
-		require.Equal(t, map[string]int{"a": 1}, f.attempts)
+		require.Equal(t, map[string]int{"a": 1}, f.counts())
 	})
 }
 
@@ -133,7 +134,7 @@ func TestAnOutageIsRetriedGentlyAndNamed(t *testing.T) {
 		_, err := c.Sync(ctx, &pb.SyncRequest{})
 		require.Equal(t, connect.CodeDeadlineExceeded, connect.CodeOf(err))
 		require.ErrorContains(t, err, "unavailable")
-		require.Less(t, f.attempts["a"], 200)
+		require.Less(t, f.counts()["a"], 200)
 	})
 }
 
@@ -144,7 +145,7 @@ func TestPollsStayOffTheLeader(t *testing.T) {
 		require.NoError(t, err)
 		_, err = c.Poll(t.Context(), &pb.PollRequest{})
 		require.NoError(t, err)
-		require.Equal(t, map[string]int{"a": 1, "b": 1}, f.attempts)
+		require.Equal(t, map[string]int{"a": 1, "b": 1}, f.counts())
 	})
 }
 
@@ -161,7 +162,7 @@ func TestAWorkerRedeemsWhereItPollsAndGoesOnPollingThere(t *testing.T) {
 			_, err := c.Redeem(t.Context(), &pb.RedeemRequest{})
 			require.NoError(t, err)
 		}
-		require.Equal(t, map[string]int{"a": 1, "b": 3}, f.attempts)
+		require.Equal(t, map[string]int{"a": 1, "b": 3}, f.counts())
 	})
 }
 
@@ -178,7 +179,7 @@ func TestAWorkerSitsOutAStallAndAnElection(t *testing.T) {
 			})
 			_, err := c.Poll(t.Context(), &pb.PollRequest{})
 			require.NoError(t, err)
-			require.Len(t, f.attempts, nodes)
+			require.Len(t, f.counts(), nodes)
 		})
 	}
 }
@@ -199,11 +200,15 @@ func TestAWorkerFindsTheOneNodeThatAnswersWithinItsCall(t *testing.T) {
 	}
 }
 
-// total counts the attempts at all nodes.
-func (f *fakeLedger) total() (attempts int) {
+// counts returns the attempts at each node. One that a call has left behind may still be counting.
+func (f *fakeLedger) counts() map[string]int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, n := range f.attempts {
+	return maps.Clone(f.attempts)
+}
+
+func (f *fakeLedger) total() (attempts int) {
+	for _, n := range f.counts() {
 		attempts += n
 	}
 	return attempts

@@ -26,6 +26,15 @@ A node that is still catching up after a start does not wait, since it is not se
 
 The bound is 67 Mbit/s a node, where the ledger took 5.7 Gbit/s. `TestANodeTakesEvidenceAtOneRateFromAnyNumberOfGatewaysAndLosesNone` holds it for 1 and for 30 gateways.
 
+One run each, with 24 channels of 6 Mbit/s, four cheats, no referee for 12 s, and three nodes on links of 150 Mbit/s:
+
+| | A listing's commit, mean | Packets that the links dropped | Cheats convicted |
+|---|---|---|---|
+| 0855db6f | 66.0 ms | 1,283 | 4 of 4 |
+| With offers | 13.7 ms | 34 | 4 of 4 |
+
+So evidence can still delay a commit on a link that narrow, since a piece travels as fast as TCP sends it. On 1 Gbit/s one piece takes 18 ms.
+
 ### The hole that this opened
 
 The claim must not wait for its evidence, because it bars the bytes at other gateways. But a referee closed a dispute whose evidence no node had after 40 s.

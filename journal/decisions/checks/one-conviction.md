@@ -45,4 +45,6 @@ The disputing gateway learnt from its call's answer whether the conviction was f
   A gateway that heard the verdict has banned the cheat meanwhile. One that did not, and that then loses the ledger too, has 9 s of [the ban's budget](verdicts.md#tasks-that-arrive-after-the-ban) to add.
   So P7 has 0.5 s to spare in the usual fallback, where it had 1, and can be missed by 0.75 s if all of those faults come together.
 - A verdict that the ledger refuses for good, such as one that was overturned, is still filed once by every gateway, over 1.75 s. Nothing tells the others of a refusal.
+- The referee still files one verdict for each segment, also against a convict. After an absence it has a backlog: 7.2 calls for each cheat after 12 s. To skip them would save little,
+  and a gateway that was cut off could then convict a worker again, after an overturn, for a segment that the ledger had never noted.
 - During elections a call is tried on several nodes. With the ledger starved of CPU, runs had 4.7 to 10.1 calls for each cheat.
