@@ -22,19 +22,20 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
-	name      string
-	network   *identity.Network
-	secret    *proof.Signer
-	node      *raft.Node
-	machine   *money.Machine
-	playlists *playlink.Server
-	evidence  evidenceFolder
-	docket    *docket.Store
-	archive   *archive.Writer
-	bars      *bars
-	port      *transport.Server
-	voids     voidWait
-	edits     editPace
+	name        string
+	network     *identity.Network
+	secret      *proof.Signer
+	node        *raft.Node
+	machine     *money.Machine
+	playlists   *playlink.Server
+	evidence    evidenceFolder
+	docket      *docket.Store
+	archive     *archive.Writer
+	bars        *bars
+	port        *transport.Server
+	voids       voidWait
+	leaderWatch leaderWatch
+	edits       editPace
 	// disk is the folder's.
 	disk, archiveDisk atomic.Pointer[vfs.DiskUsage]
 	archiveSharesDisk bool

@@ -92,6 +92,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 		}
 	}
 	config.NextProtos = append(config.NextProtos, CallProtocol, "h2", "http/1.1")
+	if !s.linksOnly {
+		config.GetConfigForClient = newHandshakeTurns(config.NextProtos).await
+	}
 	// A revoked key is let in here, so that guard can tell it why it is refused.
 	server.TLSNextProto[CallProtocol] = func(_ *http.Server, raw *tls.Conn, _ http.Handler) {
 		conn := newConn(raw, calleeLimits)
@@ -186,7 +189,9 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 	conn := tls.Server(raw, l.config)
 	raw.greeting = true
 	err := conn.HandshakeContext(ctx)
-	raw.greeting = false
+	if raw.greeting = false; raw.endTurn != nil {
+		raw.endTurn() // It may have failed before it wrote.
+	}
 	slot.Release()
 	if err == nil && l.server.linksOnly {
 		state := conn.ConnectionState()

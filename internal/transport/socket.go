@@ -47,6 +47,8 @@ type socket struct {
 	peeked []byte
 	// greeting is set during the handshake of a link that was accepted.
 	greeting bool
+	// endTurn, if set, ends the turn of its handshake.
+	endTurn func()
 	// peerKnows is the highest version that it offered in that.
 	peerKnows uint32
 
@@ -85,6 +87,9 @@ func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	if !s.corked {
 		s.mu.Unlock()
+		if s.endTurn != nil {
+			s.endTurn()
+		}
 		return s.Conn.Write(p)
 	}
 	defer s.mu.Unlock()

@@ -64,21 +64,29 @@ func filingTurn(cheat proof.Key, self string, gateways []*v1.Gateway) int {
 	return turn
 }
 
-// awaitConviction returns once the registry shows the cheat's ban, or all that came of this gateway's own filing, or ctx has ended.
+// awaitConviction returns once the registry shows the cheat's ban, or the outcome of this verdict's filing, or ctx has ended.
 func (f *Fleet) awaitConviction(ctx context.Context, verdict *work.Verdict, turn int) {
-	registry, cheat := f.config.Registry, verdict.Claim.Worker
-	for reads := 0; registry.Worker(cheat).GetStanding() != v1.Worker_STANDING_BANNED; reads++ {
-		if reads == turn {
-			// One verdict against a cheat is enough, so its others wait for that one's outcome.
-			answered, _, _ := f.filings.Do(cheat.String(), func() (any, error) { return f.file(ctx, verdict), nil })
-			if reads = 0; answered == verdict {
-				return
-			}
-		}
-		if !registry.AwaitRead(ctx) {
+	cheat := verdict.Claim.Worker
+	for f.awaitTurn(ctx, cheat, turn) {
+		// One verdict against a cheat is enough, so its others wait for that one's outcome.
+		settled, _, _ := f.filings.Do(cheat.String(), func() (any, error) { return f.file(ctx, verdict), nil })
+		if settled == verdict {
 			return
 		}
 	}
+}
+
+// awaitTurn reports whether so many reads have passed with no ban of the cheat.
+func (f *Fleet) awaitTurn(ctx context.Context, cheat proof.Key, reads int) bool {
+	for ; f.config.Registry.Worker(cheat).GetStanding() != v1.Worker_STANDING_BANNED; reads-- {
+		if reads == 0 {
+			return true
+		}
+		if !f.config.Registry.AwaitRead(ctx) {
+			break
+		}
+	}
+	return false
 }
 
 // file returns the verdict once the ledger has taken or refused it, and the registry is newer than that. Otherwise it returns nil.

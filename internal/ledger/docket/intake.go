@@ -20,6 +20,8 @@ const (
 	intakeBytesPerSecond = 8 << 20
 	// leastIntakeBytes is what a small piece counts for, since it takes as many syncs as a large one.
 	leastIntakeBytes = 256 << 10
+	// A piece counts for at least writeFactor times as long as its write took. A disk that has hung adds no more than longestWriteDelay.
+	writeFactor, longestWriteDelay = 10, 5 * time.Second
 	// An offer waits up to offerWait for its turn, and looks every offerPoll.
 	offerWait, offerPoll = time.Second, 2 * pace.Beat
 	maxOffers            = 32
@@ -91,12 +93,28 @@ func (in *intake) next(pieces []piece) int {
 
 func (in *intake) isOpen(l lead) bool { return time.Until(in.busyUntil) <= l }
 
+// timeFor returns a piece's share of the node's rate.
+func timeFor(bytes uint64) time.Duration {
+	return time.Duration(min(max(bytes, leastIntakeBytes), maxEvidenceBytes)) * time.Second / intakeBytesPerSecond
+}
+
 func (in *intake) count(bytes uint64) {
 	evidenceTaken.Add(float64(bytes))
+	in.delay(timeFor(bytes))
+}
+
+func (in *intake) delay(by time.Duration) {
 	if now := time.Now(); in.busyUntil.Before(now) {
 		in.busyUntil = now
 	}
-	in.busyUntil = in.busyUntil.Add(time.Duration(min(max(bytes, leastIntakeBytes), maxEvidenceBytes)) * time.Second / intakeBytesPerSecond)
+	in.busyUntil = in.busyUntil.Add(by)
+}
+
+// wrote slows the intake of a node whose disk or CPU is short, by the time that it took to write a piece.
+func (s *Store) wrote(bytes uint64, took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.intake.delay(min(max(writeFactor*took-timeFor(bytes), 0), longestWriteDelay))
 }
 
 // TakeIn calls fetch if the node may take more of a conviction's evidence now, and counts the bytes that it returns.

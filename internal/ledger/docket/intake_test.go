@@ -169,3 +169,14 @@ func TestANodeIsNotSentEvidenceThatItWouldNotKeep(t *testing.T) {
 		require.ErrorIs(t, err, ErrNoEvidence)
 	})
 }
+
+func TestANodeThatWritesSlowlyAsksForLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := (&host{dir: t.TempDir()}).start(t)
+		for took, delay := range map[time.Duration]time.Duration{time.Millisecond: 0, 100 * time.Millisecond: 875 * time.Millisecond, time.Hour: longestWriteDelay} {
+			s.wrote(1<<20, took)
+			require.Equal(t, delay, time.Until(s.intake.busyUntil))
+			time.Sleep(time.Minute)
+		}
+	})
+}

@@ -248,9 +248,11 @@ func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	case !s.makeRoomForEvidence(id, r, size):
 		err, r.crowdedOut = money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence"), true
 	default:
+		began := time.Now()
 		if err = write(s.path(id, evidenceSuffix), d); err == nil {
 			r.evidenceBytes = size
 		}
+		s.wrote(size, time.Since(began))
 	}
 	s.show(id, r)
 	return err

@@ -22,6 +22,7 @@ The only limit was each gateway's own 1 MiB a second, after a burst of 64. Readi
 
 A node takes 8 MiB a second. A small piece counts as 256 KiB, since it takes as many syncs, on the log's disk. Priority needs no queue: a piece is asked for while the node is less than its *lead* ahead of that rate.
 That is 2 s for a conviction's evidence and for the first against a worker, 1 s for more, and 0.5 s for a doubt. Copies between nodes take the same turns, so each node gets each piece once.
+A piece also counts for at least ten times as long as its write took, so a node whose disk or CPU is short asks for less.
 A node that is still catching up after a start does not wait, since it is not serving until it has.
 
 The bound is 67 Mbit/s a node, where the ledger took 5.7 Gbit/s. `TestANodeTakesEvidenceAtOneRateFromAnyNumberOfGatewaysAndLosesNone` holds it for 1 and for 30 gateways.
@@ -60,6 +61,7 @@ A new leader now sends its changes as they come, and 32 older disputes with each
 
 A gateway used to hear of a failed check from any node that it could reach. It now hears only what the leader has, directly or copied from another node.
 So if the accusing gateway reaches just one follower, and that follower reaches no other node, the bytes are not barred elsewhere until a referee has ruled, or the cut heals.
+The same holds for a bar that only the leader had, if that dies before another node has copied it.
 A segment that is sent again has every job checked anyway, so those bytes then need two operators who collude.
 
 ## A wrong guess
