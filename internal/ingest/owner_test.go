@@ -115,6 +115,17 @@ func TestANewIDTakesTheChannelAtOnceAndAReplacedOneStaysOut(t *testing.T) {
 	})
 }
 
+func TestAFirstFileThatWasOvertakenIsNotListedBehindTheSecond(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.ok(1, piece(1, 2000))
+		time.Sleep(400 * time.Millisecond)
+		assert.Equal(u.t, http.StatusGone, u.put(0, piece(0, 2000)).Code)
+		time.Sleep(4 * time.Second)
+		u.ok(2, piece(2, 2000))
+		assert.Equal(u.t, []int{1, 2}, u.order())
+	})
+}
+
 func TestVideoWithoutANumberedNameIsRefusedByName(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		for _, name := range []string{"", "stream", "@id", "@id/", "live.ts", "index.m3u8", "?file=out"} {

@@ -186,8 +186,9 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 	if f.Number >= oldest.File.Number || !signsOf(&oldest.File, f).has(samePattern|sameHost) || comesAfter(&run[len(run)-1].File, f) {
 		return false
 	}
-	// But an encoder that restarts counts from 0 or 1.
-	return f.Number > 1 || h.mayBeLateFirst(f, arrived) && h.moved.After(arrived)
+	// But an encoder that restarts counts from 0 or 1. It does not do so within a moment of its only file, nor go on afterwards.
+	overtaken := len(run) == 1 && arrived.Sub(oldest.arrived) < dueSlack
+	return f.Number > 1 || h.mayBeLateFirst(f, arrived) && (overtaken || h.moved.After(arrived))
 }
 
 // mayBeLateFirst reports whether a file 0 or 1 would fit before a broadcast that has just begun without it.

@@ -41,7 +41,7 @@ Two parts of the plan were dropped. Refusing all uploads for 12 s after `channel
 It runs three gateways' upload servers, broadcasts and segmenters against the real playlist machine, on a fake clock. Workers and links are modelled. Before it passed 10,000 seeds it found that:
 
 - A file that waited at another gateway through an outage vanished with no gap.
-- A late file 0 restarted the broadcast. It now waits to see whether the cursor moves on.
+- A late file 0 restarted the broadcast. It is now too late if it comes within 1 s of a lone file 1, or if the cursor moves on while it waits.
 - A forward reached an owner that had been cut off and replaced.
 - Holes across a wrap were not counted.
 - The group's clock stands still in an outage, so an inherited cursor looked fresh and a true successor got 409.
