@@ -45,7 +45,7 @@ func TestBanHoldsOnTenGatewaysThroughFaults(t *testing.T) {
 	marks := map[string][]string{"gateway-2": {"GODEBUG=tlsmlkem=0"}, "gateway-3": {"GODEBUG=tlssecpmlkem=0"}}
 	relay := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool {
 		return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) ||
-			!slices.Contains(hello.SupportedCurves, tls.SecP256r1MLKEM768) && slices.Contains(hello.SupportedProtos, transport.CallProtocol)
+			!slices.Contains(hello.SupportedCurves, tls.SecP256r1MLKEM768) && offers(hello, transport.CallProtocol)
 	}}
 	rules := money.DefaultRules()
 	// All of the cheat's work is checked, so it is caught at once.

@@ -15,10 +15,10 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// CallProtocol carries POST requests to a port's HTTP handler, each as one frame, with one frame for its response.
+// CallProtocol is a Family that carries POST requests to a port's HTTP handler, each as one frame, with one frame for its response.
 // That takes the server one read and one write, and about a third of the CPU that net/http's HTTP/2 does.
 // It is for keys with a role that make small calls all the time.
-const CallProtocol = "tombola-call/1"
+const CallProtocol = "tombola-call"
 
 const (
 	kindRequest  Kind = iota + 1 // callHead, and the body
@@ -68,6 +68,9 @@ func flatten(from http.Header) (headers []header) {
 // nextCall reads a frame of the protocol.
 func (c *Conn) nextCall() (kind Kind, head callHead, headers http.Header, body []byte, err error) {
 	frame, err := c.Next()
+	for err == nil && frame.Kind > kindResponse { // It is of a later version.
+		frame, err = c.Next()
+	}
 	if err == nil {
 		err = frame.Decode(&head)
 	}

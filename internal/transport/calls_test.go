@@ -44,7 +44,7 @@ func newCallee(t *testing.T, handler http.HandlerFunc) *callee {
 }
 
 func (c *callee) caller(id *identity.Identity) *transport.Caller {
-	caller := transport.NewCaller(id.ClientTLS(c.network.Key(), proof.RoleLedger, transport.CallProtocol))
+	caller := transport.NewCaller(id.ClientTLS(c.network.Key(), proof.RoleLedger, transport.Family(transport.CallProtocol).Names()...))
 	c.Cleanup(caller.Close)
 	return caller
 }

@@ -91,17 +91,20 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			}
 		}
 	}
-	config.NextProtos = append(config.NextProtos, CallProtocol, "h2", "http/1.1")
+	for _, name := range Family(CallProtocol).Names() {
+		config.NextProtos = append(config.NextProtos, name)
+		// A revoked key is let in here, so that guard can tell it why it is refused.
+		server.TLSNextProto[name] = func(_ *http.Server, raw *tls.Conn, _ http.Handler) {
+			conn := newConn(raw, calleeLimits)
+			defer conn.Close()
+			defer context.AfterFunc(ctx, conn.Close)()
+			err := serveCalls(s.withPeerConn(ctx, raw), conn, s.guard(api))
+			slog.Debug("link ended", "protocol", name, "remote", raw.RemoteAddr(), "error", err)
+		}
+	}
+	config.NextProtos = append(config.NextProtos, "h2", "http/1.1")
 	if !s.linksOnly {
 		config.GetConfigForClient = newHandshakeTurns(config.NextProtos).await
-	}
-	// A revoked key is let in here, so that guard can tell it why it is refused.
-	server.TLSNextProto[CallProtocol] = func(_ *http.Server, raw *tls.Conn, _ http.Handler) {
-		conn := newConn(raw, calleeLimits)
-		defer conn.Close()
-		defer context.AfterFunc(ctx, conn.Close)()
-		err := serveCalls(s.withPeerConn(ctx, raw), conn, s.guard(api))
-		slog.Debug("link ended", "protocol", CallProtocol, "remote", raw.RemoteAddr(), "error", err)
 	}
 
 	open, shut := context.WithCancel(ctx)

@@ -52,7 +52,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	h2.Protocols.SetHTTP2(true)
 	c, calls := &Client{transport: h2, network: network}, http.RoundTripper(h2)
 	if id.Certificate != nil {
-		c.caller = transport.NewCaller(id.ClientTLS(network.Key, proof.RoleLedger, transport.CallProtocol))
+		c.caller = transport.NewCaller(id.ClientTLS(network.Key, proof.RoleLedger, transport.Family(transport.CallProtocol).Names()...))
 		// Gateways make most of the ledger's calls, and all to one node.
 		if id.Certificate.Role == proof.RoleGateway {
 			calls = c.caller

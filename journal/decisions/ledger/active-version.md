@@ -26,4 +26,4 @@ One number covers money commands, playlist batches and the links between ledger 
 ## What is left
 
 No command calls `RaiseVersion` yet, `status` shows no release, and `/readyz` does not name a mismatch. The test build adds a playlist command and link fields, but no money command or snapshot field.
-A referee that is down during a raise is not counted. The worker's link and the envelope of gateways' calls have fixed names.
+A referee that is down during a raise is not counted. The worker's link has a fixed name.
