@@ -179,6 +179,25 @@ func TestTheCacheWaitsLongOnlyForWhatAGatewayMayHold(t *testing.T) {
 	}
 }
 
+func TestTheCacheWaitsOutAnOutageOfTheLedger(t *testing.T) {
+	t.Parallel()
+	// The outage outlasts all of the cache's short tries, which take 44 s.
+	over := time.Now().Add(50 * time.Second)
+	var urls []string
+	for range 3 {
+		origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			select {
+			case <-time.After(time.Until(over)):
+				fmt.Fprint(w, "held")
+			case <-r.Context().Done():
+			}
+		}))
+		t.Cleanup(origin.Close)
+		urls = append(urls, origin.URL)
+	}
+	require.Equal(t, "200 held", startCache(t, cacheAddress(), urls...).get("/hls/news/240p.m3u8"))
+}
+
 // Each origin answers with the URL that it was asked for.
 func TestTheCacheKeepsAnAnswerUnderTheURLThatTheGatewayRead(t *testing.T) {
 	t.Parallel()
