@@ -3,6 +3,8 @@ package api
 import (
 	"errors"
 	"io/fs"
+	"os"
+	"syscall"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
@@ -42,7 +44,7 @@ func (t Tokens) Revoke(name string) (descendants []string, err error) {
 	if err := money.CheckName("token", name); err != nil {
 		return nil, err
 	}
-	if err := t.remove(name); errors.Is(err, fs.ErrNotExist) {
+	if err := t.locked(func() error { return t.remove(name) }); errors.Is(err, fs.ErrNotExist) {
 		return nil, errNoToken(name)
 	} else if err != nil {
 		return nil, err
@@ -73,15 +75,33 @@ func (t Tokens) remove(name string) error { return durable.Remove(t.path(name)) 
 func errNoToken(name string) error { return money.Refuse(money.Unknown, "there is no token %q", name) }
 
 // Rotate gives a token a new secret, and refuses the old one. The tokens that it made stay.
-func (t Tokens) Rotate(name string) (Token, error) {
-	file, err := t.readValid(name)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+func (t Tokens) Rotate(name string) (token Token, err error) {
+	err = t.locked(func() error {
+		file, err := t.readValid(name)
+		if err != nil {
+			return err
+		}
+		if file.Account != "" {
+			return money.Refuse(money.Invalid, "token %q is for one account, and has made no others; revoke it, and create it again", name)
+		}
+		token, err = t.save(file, func(path string, text []byte) error { return durable.WriteFile(path, text, 0o600) })
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
 		return Token{}, errNoToken(name)
-	case err != nil:
-		return Token{}, err
-	case file.Account != "":
-		return Token{}, money.Refuse(money.Invalid, "token %q is for one account, and has made no others; revoke it, and create it again", name)
 	}
-	return t.save(file, func(path string, text []byte) error { return durable.WriteFile(path, text, 0o600) })
+	return token, err
+}
+
+// locked keeps a rotation from writing back a file that another process has just revoked.
+func (t Tokens) locked(change func() error) error {
+	folder, err := os.Open(string(t))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	return change()
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,17 @@ func TestAChainOfMakersHasALimit(t *testing.T) {
 	_, err := f.tokens.Revoke("root")
 	require.NoError(t, err)
 	f.requireRefused(last)
+}
+
+func TestARotationNeverUndoesARevocation(t *testing.T) {
+	f := newFamily(t)
+	for range 100 {
+		f.create("leaked")
+		var rotating sync.WaitGroup
+		rotating.Go(func() { _, _ = f.tokens.Rotate("leaked") }) // It fails if it comes second.
+		_, err := f.tokens.Revoke("leaked")
+		require.NoError(t, err)
+		rotating.Wait()
+		require.NoFileExists(t, f.tokens.path("leaked"))
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 // A lag is how long other gateways have reached one of the ledger's groups while this one has not, less the time for which none did.
 // It tells this gateway's own trouble from an outage that every gateway has.
+// A shared outage makes it negative. That is a credit, since gateways come back from one at different times.
 type lag time.Duration
 
 // cutOff reports whether the trouble is this gateway's own.

@@ -12,6 +12,7 @@ Each file now names its maker and the maker's id, and every request reads the ch
 | Name the maker alone | A new token of that name would bring the descendants back |
 
 The cost showed at once: `tombola dev` revoked its token at each start, and a backend that changes its secret would lose every customer's token. So `token rotate` replaces a secret and keeps the id.
+Its first form could write back a token that was being revoked, in 2 of 60 raced tries. The two now take a lock on the folder.
 Nothing records who made the tokens of earlier releases. The list says so.
 
 ## Old tokens are bound to their accounts
