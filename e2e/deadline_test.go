@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type hold struct {
 	reached chan struct{}
 	once    sync.Once
 	opened  chan struct{}
+	// renditions counts those that have reached it.
+	renditions atomic.Int64
 }
 
 // startWithHeldEngine starts a network in which nothing is transcoded but through a heldEngine.
@@ -63,6 +66,7 @@ func (g *heldEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ eng
 func (g *heldEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Header.Channel); ok {
 		h := held.(*hold)
+		h.renditions.Add(int64(len(renditions)))
 		h.once.Do(func() { close(h.reached) })
 		<-h.opened
 	}

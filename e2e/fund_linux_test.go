@@ -124,6 +124,15 @@ func TestAGapThatItsSenderMadeIsCharged(t *testing.T) {
 			s := b.next()
 			_, _ = b.sender.Send(t.Context(), &s.Source, s.data, time.Now().Add(-3*time.Second)) // The gap shows in the bill.
 		},
+		"its broadcast is ended as it arrives": func(b *broadcaster, held *hold) {
+			held.open()
+			a := b.arriving(streamedBytes)
+			answer := a.sendBy(b.sender)
+			a.writeUntil(1000)
+			b.n.tombola("channel", "end", b.channel).ok()
+			a.finish()
+			<-answer
+		},
 		"its broadcast is ended": func(b *broadcaster, held *hold) {
 			var push sync.WaitGroup
 			push.Go(func() { b.push(b.next()) })

@@ -56,6 +56,7 @@ func TestUploadIsChargedOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testi
 	n, held, send, _ := startHeldUpload(t)
 	first, second := n.Gateways[0], n.Gateways[1]
 	require.NoError(t, n.FillFund(bounded(t), plenty))
+	eventually(t, "each rendition to be with a worker", func() bool { return held.renditions.Load() >= 4 })
 	first.Pause()
 	held.open()
 	var status int
@@ -63,7 +64,9 @@ func TestUploadIsChargedOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testi
 	first.Resume()
 
 	prizes, state := n.prizesOf("retried"), n.inspect()
-	require.NotEmpty(t, prizes[tombolav1.Book_CHARGE_REFUNDED], "the first gateway's workers are paid")
+	// So small a source does not fill its book, so its tickets may not win.
+	uncharged := n.metric(first, `billed_total{charge="flagged"}`) + n.metric(first, `billed_total{charge="refunded"}`)
+	require.GreaterOrEqual(t, uncharged, 187, "the first gateway's workers are paid for all four renditions")
 	require.Equal(t, status == http.StatusOK, len(prizes[tombolav1.Book_CHARGE_CHARGED]) > 0)
 	lister := state.Gateways[slices.IndexFunc(state.Gateways, func(g *tombolav1.Gateway) bool { return g.Name == second.Name })]
 	left := uint64(plenty)

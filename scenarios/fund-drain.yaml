@@ -21,6 +21,7 @@ viewers: {count: 20}
 targets:
   incomplete: null
   excused.P2: null
+  excused.P3: null   # The cheat's held jobs are taken from it, with their checks.
   allowances.result_late.share: null
   allowances.bought_as_check.share: null
   allowances.bought_after_loss.share: null

@@ -45,6 +45,18 @@ type charge struct {
 	kind v1.Book_Charge
 }
 
+// Round is the ledger's, as last heard.
+func (p *Payer) Round() ticket.Round {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.round
+}
+
+// ChargeBy returns the round by which a ticket that is not settled yet must be charged, for the ledger to hear of it before a refund.
+func (p *Payer) ChargeBy() ticket.Round {
+	return p.Round() + ticket.Round(money.ChargeRounds(p.rules)*4/5)
+}
+
 // Charge implements scheduler.Payer. The ledger refunds a ticket of which it hears nothing, so only charges and flags are sent.
 func (p *Payer) Charge(tickets []*work.Pay, kind v1.Book_Charge) {
 	p.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,7 +26,7 @@ const (
 
 	// blamedDelay is how much of a segment's 6 s the network, or its sender, must have taken to be blamed for a gap.
 	blamedDelay = time.Second
-	// showWithin is how long a bill waits for its position to show in the playlist. That takes 6 s at most, but for an outage.
+	// showWithin is the longest that a bill waits for its position to show in the playlist. That takes 6 s at most, but for an outage.
 	showWithin = time.Minute
 )
 
@@ -37,6 +38,8 @@ type billing struct {
 	offered []proof.Hash
 	// listing is how long its renditions have waited for the ledger and for a second gateway.
 	listing time.Duration
+	// billBy is the round in which its bill stops waiting. The ledger would take a longer silence for a refund.
+	billBy ticket.Round
 }
 
 func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) }
@@ -44,16 +47,27 @@ func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) 
 // billDecided is for a segment whose workers had its sender's trailer. The entry counts only if there is no error.
 func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error, abandoned bool) {
 	switch {
+	case err != nil && len(t.offered) > 0:
+		// Only the answer may have been lost.
+		unlisted := p.chargeForGap(t, err, abandoned)
+		p.onceShown(t, func(view *playlist.View) {
+			if shown := t.entryIn(view); shown != nil && slices.Contains(t.offered, shown.Proof) {
+				p.billListed(t, shown)
+			} else {
+				p.Fleet.Bill(&t.Segment, nil, unlisted)
+			}
+		})
 	case err != nil || entry.Gap():
 		p.Fleet.Bill(&t.Segment, nil, p.chargeForGap(t, err, abandoned))
 	case !slices.Contains(t.offered, entry.Proof):
 		p.Fleet.Bill(&t.Segment, nil, p.chargeForLostRace(t, abandoned))
 	case t.state.shown.CompareAndSwap(uint64(entry.Position), uint64(entry.Position)+1):
+		// All before it have shown, so it has too.
 		p.billListed(t, entry)
 	default:
 		// It may wait behind an undecided position, and a long outage would then take it away unseen.
-		p.onceShown(t, func(shown *playlist.Entry) {
-			if shown != nil || p.Peers.Draining() {
+		p.onceShown(t, func(view *playlist.View) {
+			if t.entryIn(view) != nil || p.Peers.Draining() {
 				p.billListed(t, entry)
 			} else {
 				p.Fleet.Bill(&t.Segment, nil, flagged)
@@ -86,14 +100,21 @@ func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Bo
 	if abandoned || t.listing > blamedDelay || p.sleptThrough(t) {
 		return refunded
 	}
-	// A gap that comes well before the deadline, though this gateway did not offer one, is of a broadcast that was ended or replaced.
-	early := time.Since(t.source.Ingested) < playlist.Deadline-blamedDelay
-	ended := errors.Is(err, playlist.ErrFenced) || err == nil && early && (len(t.offered) > 0 || t.lost())
 	sentLate := !t.in.Delegated && t.age > blamedDelay && !t.reopened
-	if (ended || sentLate) && p.calm(t) {
+	if (sentLate || t.endedBySender(err)) && p.calm(t) {
 		return charged
 	}
 	return flagged
+}
+
+// endedBySender reports whether a gap is of a broadcast that was ended or replaced.
+func (t *transcoding) endedBySender(err error) bool {
+	if err != nil {
+		return errors.Is(err, playlist.ErrFenced)
+	}
+	// Nothing else makes a gap well before the deadline, unless this gateway offers one.
+	early := time.Since(t.source.Ingested) < playlist.Deadline-blamedDelay
+	return early && (len(t.offered) > 0 || t.lost())
 }
 
 // billUnfinished is for a segment that was closed early. Its sender bears it, unless some gateway lists the position after all.
@@ -102,8 +123,9 @@ func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 		p.Fleet.Bill(&t.Segment, nil, flagged)
 		return
 	}
-	p.onceShown(t, func(shown *playlist.Entry) {
-		if shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms) && p.Peers.Calm() {
+	p.onceShown(t, func(view *playlist.View) {
+		shown, dropped := t.entryIn(view), view != nil && view.Next() <= t.Header.Position
+		if (dropped || shown != nil && (shown.Gap() || shown.DurationMs < t.input.Ms)) && p.Peers.Calm() {
 			p.Fleet.Bill(&t.Segment, nil, charged)
 		} else {
 			p.Fleet.Bill(&t.Segment, nil, flagged)
@@ -127,16 +149,16 @@ func (t *transcoding) lost() bool {
 	}
 }
 
-// onceShown calls bill, on a goroutine of its own, with the entry that viewers see at the segment's position.
-// That is nil if the position has left the playlist, if it does not show in time, or if the gateway stops.
-func (p *Pipeline) onceShown(t *transcoding, bill func(shown *playlist.Entry)) {
+// onceShown calls bill, on a goroutine of its own, with a playlist that has reached the segment's position, or has ended without it.
+// That is nil if none comes in time, or if the gateway stops.
+func (p *Pipeline) onceShown(t *transcoding, bill func(*playlist.View)) {
 	p.openBills.Add(1)
 	go func() {
 		defer p.openBills.Add(-1)
-		for began := time.Now(); time.Since(began) < showWithin && !p.Peers.Draining(); {
+		for began := time.Now(); time.Since(began) < showWithin && p.Fleet.Round() < t.billBy && !p.Peers.Draining(); {
 			if view := p.readPast(t.Header); view != nil {
 				t.state.shown.Store(uint64(view.Next()))
-				bill(entryAt(view, t.Header.Position))
+				bill(view)
 				return
 			}
 		}
@@ -144,22 +166,22 @@ func (p *Pipeline) onceShown(t *transcoding, bill func(shown *playlist.Entry)) {
 	}()
 }
 
-// readPast returns a playlist that has reached a position, or nil after a short wait.
+// readPast returns a playlist that has reached a position or has ended, or nil after a short wait.
 func (p *Pipeline) readPast(h *proof.Header) *playlist.View {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
-	if err != nil || view.Next() <= h.Position {
+	if err != nil || view.Next() <= h.Position && (!view.Ended || view.Broadcast < h.Broadcast) {
 		pace.Sleep(ctx, checkEvery)
 		return nil
 	}
 	return view
 }
 
-// entryAt returns nil for a position that the playlist does not show.
-func entryAt(view *playlist.View, position proof.Position) *playlist.Entry {
-	if position < view.First || position >= view.Next() {
-		return nil
+// entryIn returns nil if there is no playlist, or if it does not show the segment's position.
+func (t *transcoding) entryIn(view *playlist.View) *playlist.Entry {
+	if position := t.Header.Position; view != nil && position >= view.First && position < view.Next() {
+		return &view.Entries[position-view.First]
 	}
-	return &view.Entries[position-view.First]
+	return nil
 }

@@ -141,7 +141,7 @@ func (p *Pipeline) awaitListable(ctx context.Context, t *transcoding, deadline t
 }
 
 func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
-	t.input, t.source = src.Whole, src
+	t.input, t.source, t.billBy = src.Whole, src, p.Fleet.ChargeBy()
 	t.bought.Store(wanted)
 	p.Fleet.End(&t.Segment, src, wanted)
 }
@@ -177,7 +177,7 @@ func (p *Pipeline) paidElsewhere(t *transcoding) bool {
 	if err != nil {
 		return false
 	}
-	entry := entryAt(view, t.Header.Position)
+	entry := t.entryIn(view)
 	return entry != nil && !entry.Gap() && entry.DurationMs >= t.input.Ms
 }
 

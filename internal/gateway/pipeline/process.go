@@ -78,6 +78,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	t.MayBuy, t.reopened = t.mayBuy, opened.Reopened
 	t.Resent = t.source != nil && t.exposed()
 	t.bought.Store(t.source != nil)
+	t.billBy = p.Fleet.ChargeBy()
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
 	t.times.Leased = time.Now()

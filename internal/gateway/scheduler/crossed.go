@@ -27,7 +27,8 @@ func (t *task) mayStandIn() bool {
 			checked = checked || o.worker.Operator != t.worker.Operator
 		}
 	}
-	return t.unsampled && !j.check || checked || !replaced
+	needsCheck := replaced && (j.check || !t.unsampled)
+	return checked || !needsCheck
 }
 
 func (s *Scheduler) takeCrossed(t *task) {

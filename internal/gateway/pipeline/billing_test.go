@@ -1,0 +1,44 @@
+package pipeline
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/status"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// The gaps that are charged need a calm network, and are in e2e's TestAGapThatItsSenderMadeIsCharged.
+func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
+	const long = blamedDelay + time.Second
+	for name, c := range map[string]struct {
+		slept, listing, age            time.Duration
+		abandoned, delegated, reopened bool
+		want                           v1.Book_Charge
+	}{
+		"the ledger or the second gateway was slow": {listing: long, want: refunded},
+		"the gateway was paused":                    {slept: long, want: refunded},
+		"the gateway could not list":                {abandoned: true, want: refunded},
+		"its sender was late in an outage":          {age: long, listing: long, want: refunded},
+		"its workers were slow":                     {listing: blamedDelay, want: flagged},
+		"it was late inside the gateway":            {age: long, delegated: true, want: flagged},
+		"it was late because it was sent again":     {age: long, reopened: true, want: flagged},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var awake time.Duration
+			p := &Pipeline{Channels: new(status.Channels), Awake: func() time.Duration { return awake }}
+			gap := &transcoding{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source), reopened: c.reopened}
+			gap.source.Ingested, gap.times.Leased, gap.age, gap.listing = time.Now(), time.Now(), c.age, c.listing
+			p.Channels.Slept(time.Now(), awake)
+			time.Sleep(playlist.Deadline)
+			awake += playlist.Deadline - c.slept
+			require.Equal(t, c.want, p.chargeForGap(gap, nil, c.abandoned), name)
+		})
+	}
+}
