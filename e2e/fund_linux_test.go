@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,11 +118,6 @@ func TestARefundBeyondTheLimitsWaitsForStaff(t *testing.T) {
 func TestAGapThatItsSenderMadeIsCharged(t *testing.T) {
 	t.Parallel()
 	for name, waste := range map[string]func(*broadcaster, *hold){
-		"it is sent too late": func(b *broadcaster, held *hold) {
-			defer held.open()
-			s := b.next()
-			_, _ = b.sender.Send(t.Context(), &s.Source, s.data, time.Now().Add(-3*time.Second)) // The gap shows in the bill.
-		},
 		"its broadcast is ended as it arrives": func(b *broadcaster, held *hold) {
 			held.open()
 			a := b.arriving(streamedBytes)

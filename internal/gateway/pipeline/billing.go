@@ -100,12 +100,13 @@ func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Bo
 	if abandoned || t.listing > blamedDelay || p.sleptThrough(t) {
 		return refunded
 	}
-	sentLate := !t.in.Delegated && t.age > blamedDelay && !t.reopened
-	if (sentLate || t.endedBySender(err)) && p.calm(t) {
+	if (t.sentLate() || t.endedBySender(err)) && p.calm(t) {
 		return charged
 	}
 	return flagged
 }
+
+func (t *transcoding) sentLate() bool { return !t.in.Delegated && t.age > blamedDelay && !t.reopened }
 
 // endedBySender reports whether a gap is of a broadcast that was ended or replaced.
 func (t *transcoding) endedBySender(err error) bool {

@@ -42,3 +42,9 @@ func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestASenderIsLateOnlyPastTheBlamedDelay(t *testing.T) {
+	for age, late := range map[time.Duration]bool{blamedDelay: false, blamedDelay + time.Millisecond: true} {
+		require.Equal(t, late, (&transcoding{in: new(ingest.Segment), billing: billing{age: age}}).sentLate(), age)
+	}
+}

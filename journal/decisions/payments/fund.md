@@ -47,6 +47,14 @@ A loan can be kept only once, up to `max_advance`, and shows on the account. The
 - **Hidden listings.** A listing can wait behind an undecided position and be removed by a leap. A gateway knows that the position before was shown in the usual case, so it reads the playlist only otherwise.
   The playlist group takes such listings out of usage only if their own leader never showed them. Otherwise a sender could erase its usage by leaping.
 - **Short rules.** With `book_rounds` worth 4 s, a refund could come before the listing. It waits at least 10 s.
+- **Silence is a refund, so no bill may wait for long.** An owner that ended its channel as a segment arrived left a position that never showed. The bill waited a minute, and under short rules the fund had repaid 3,486 of 17,145 by then.
+  Such a segment is now charged, and any bill stops waiting after four fifths of the ledger's rounds.
+- **A lost answer.** A gateway that gives up on its listing's answer reads the playlist before it bills. Otherwise a starved ledger made listed segments free.
+
+## A silent gateway's positions go after 300 ms
+
+They were held until the deadline if the gateway may have paid for them, so that nobody paid twice. The fund now bears the second purchase.
+In `gateway-frozen` on four shared cores, p99.9 until listed fell from 4,220 to 1,230 ms at 400 channels, and 26 stalls to none. At 500 channels it fell from 4,440 to 2,020 ms, and 80 s of stalls to 2 s.
 
 ## The breaker goes
 
