@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -38,6 +39,9 @@ func noteOffer(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	return nil, nil
 }
+
+// VersionKnown returns the highest version that the maker of a request knows, given the request's context. It is 0 for a release from before there were any.
+func VersionKnown(ctx context.Context) uint32 { return ctx.Value(peerConnKey{}).(*peerConn).knows }
 
 // Versions returns the highest version that each holder of a role knows, of those that are connected.
 // For one with several processes, it is that of the oldest.

@@ -10,11 +10,11 @@ import (
 	"strings"
 )
 
-// A TooOldError says that this build does not know the version that the network has come to.
+// A TooOldError says that a build does not know the version that the network has come to.
 type TooOldError struct{ Active uint32 }
 
 func (e *TooOldError) Error() string {
-	return fmt.Sprintf("this build is too old: the network's active version is %d, and it knows only up to %d; run a newer release", e.Active, Newest)
+	return fmt.Sprintf("this build is too old: the network's active version is %d, which it does not know; run a newer release", e.Active)
 }
 
 // Check returns a *TooOldError unless this build knows a version.

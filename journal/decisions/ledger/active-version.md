@@ -23,6 +23,11 @@ One number covers money commands, playlist batches and the links between ledger 
 | Protobuf on every link | Not built. Heartbeats and Raft packets are the hottest frames, and an optional tail gives what is needed. A nested value cannot grow that way, so commands, results and entries are protobuf |
 | A next version behind a build tag | No. It needs hooks in the product. The test build is made from edits, as a developer would make them |
 
+## What went wrong
+
+At first only the playlist link told a gateway that it was too old. One of `0855db6f` cannot open that link, so it joined, was announced to workers, and said only that it was out of touch.
+`StartRun` now refuses a caller that does not know the active version.
+
 ## What is left
 
 No command calls `RaiseVersion` yet, `status` shows no release, and `/readyz` does not name a mismatch. The test build adds a playlist command and link fields, but no money command or snapshot field.

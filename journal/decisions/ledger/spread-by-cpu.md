@@ -26,3 +26,5 @@ Use is the larger of the process's share and that of the cores which it may run 
 
 In the simulator, where use is given. And once with three real nodes on a core each, and a busy loop beside the leader: its two playlist groups moved within 6 and 12 s.
 They had not gone back 80 s after the loop ended, on a machine that other work kept busy. No run at full load has shown the gain yet. A full uplink is not counted, and still [moves all groups](../../bugs/ledger/leader-on-a-full-link.md).
+
+One fault is open. Two seconds after a starved ledger was freed, its leader handed all groups back to the first member while both were full, and every gateway sent its open commands again. To hold that back while a node is full has not been tried.
