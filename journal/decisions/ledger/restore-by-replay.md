@@ -62,7 +62,13 @@ So each command has the id of its leadership, and the state keeps which counts e
 
 Of the 26 s, about 17 are the machine's own `Apply`, on one core. The rest is reading every file three times. That is within the target of a minute, so it was left simple.
 
-`TestRestoresReachTheStateOfTheirHashAndPayNothingTwice` keeps its own tree of states, and of the bytes in which each entry was written. With `-sagas 2000` it made 24,473 restores, after 6,286 forks and with files deleted, cut and damaged. 6,656 of them left something out. Each reached the bytes that the ledger had had at that hash, had every surviving withdrawal exactly once, and had neither made nor lost money.
+`TestRestoresReachTheStateOfTheirHashAndPayNothingTwice` keeps its own tree of states, and of the bytes in which each entry was written. With `-sagas 2000` it made 24,487 restores, after 6,301 forks and with files deleted, cut and damaged. 6,667 of them left something out. Each reached the bytes that the ledger had had at that hash, had every surviving withdrawal exactly once, and had neither made nor lost money.
+Five faults were planted to see that it can fail: no check of an account's identity, no carried ban, no freeze, no floor for broadcast numbers, and no recovery in the snapshot. They failed 22, 16, 27, 11 and 21 of its 40 default seeds.
+
+## Usage
+
+Each minute a node archives the totals of every channel's two newest hours, if they have changed. Totals can be merged by taking the highest, in any order and from any node, which sums of increments could not.
+A channel kept 168 hours apart, too few for a monthly bill, and now keeps 62 days. Daily sums would be smaller, but cannot bill a month in any zone but UTC. By arithmetic, and not measured, 6,000 channels that are always on air then take about 210 MB of each node's memory and 90 MB of its snapshots.
 
 ## Old data
 
@@ -74,4 +80,5 @@ Logs of released builds hold `Redo` commands, and their states count the lines o
 
 - Copies of all archives that are stale look whole. Only the printed time shows it, which is why withdrawals wait for `release`.
 - A withdrawal or a ban that no file has is unknown. The restore names the hole.
+- Playlists go back by up to an hour, so `tombola publish` and encoders must connect again.
 - Prizes in left-out entries are lost. An operator who had withdrawn them is frozen until it has earned that much again, or staff fund it.
