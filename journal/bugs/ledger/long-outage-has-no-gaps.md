@@ -40,6 +40,6 @@ A gateway could put the leap off for a few seconds, but the live segments of tha
 
 **After a day, the webhook says `replaced`.** A gateway could take several leaps, but the group cannot tell a long outage from a publisher whose position is wrong, since its clock stands still.
 Each leap for such a publisher empties the playlist and sends 43,200 events, so some bound must stay, and an outage can outlast any. The reason that would be true needs a new kind of notice.
-No video is lost by it. `TestABroadcastGoesOnAfterAnOutageOfOverADay` is marked as failing.
+No video is lost by it. That notice came later: a refused leap now ends the broadcast as `interrupted`, and `TestABroadcastEndsAsInterruptedAfterAnOutageOfOverADay` asserts so.
 
 A listing that a leap removes unseen has since been [taken out of usage, and is not charged](../../decisions/payments/fund.md#hard-cases).

@@ -1,5 +1,7 @@
 # A forgotten account's token reached the next account of that name
 
+Replaced in part by [lost and leaked keys](../../decisions/staff/lost-and-leaked-keys.md).
+
 Found by a model-run test of restores.
 
 ## How it showed
