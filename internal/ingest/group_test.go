@@ -66,10 +66,19 @@ func (m member) apply(cmd *pb.Command, at time.Time) (playlist.Result, error) {
 }
 
 // order does what "tombola channel end" does.
-func (g *group) order() {
+func (g *group) order() { g.bar(1, false) }
+
+// suspendFor suspends the channel, and resumes it.
+func (g *group) suspendFor(d time.Duration) {
+	g.bar(1, true)
+	time.Sleep(d)
+	g.bar(0, false)
+}
+
+func (g *group) bar(newEnds uint64, suspended bool) {
 	g.lock.Lock()
-	g.orders++
-	bar := playlist.Bar{Ends: g.orders, Fresh: true}
+	g.orders += newEnds
+	bar := playlist.Bar{Ends: g.orders, Suspended: suspended, Fresh: true}
 	g.lock.Unlock()
 	_, _ = member{group: g}.apply(&pb.Command{Op: &pb.Command_Bar{Bar: bar.Proto()}}, time.Now())
 }

@@ -27,7 +27,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const key = "show.opensesame"
+const key, rotatedKey = "show.opensesame", "show.rotated"
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -62,7 +62,7 @@ type pipeline struct {
 func (p *pipeline) Authorize(_ context.Context, r ingest.Request) (string, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if r.StreamKey != key || p.revoked {
+	if r.StreamKey != key && r.StreamKey != rotatedKey || p.revoked {
 		return "", fmt.Errorf("%w: wrong stream key", ingest.ErrUnauthorized)
 	}
 	return ingest.ChannelOf(r.StreamKey), nil

@@ -275,10 +275,14 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		}
 	}
 	if v == stranger {
-		c.history.contested = time.Now()
+		if err := c.contend(f, confirmed); err != nil {
+			return reply{}, err
+		}
 	}
 	waited := c.server.Awake().Sub(f.readAt)
-	refused := v == ousted || (v == later || v == stranger) && (c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || waited > patience)
+	orderedOff := f.contended && c.history.endedByOrder()
+	waitsInVain := (v == later || v == stranger) && (c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || waited > patience)
+	refused := v == ousted || orderedOff || waitsInVain
 	if waited <= patience && c.mustYield(f, v) {
 		return reply{}, errNotYet
 	}
@@ -293,6 +297,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return reply{}, errUnconfirmed
 	case refused:
 		o := c.history.refuse(f.described, time.Now())
+		o.ordered = o.ordered || orderedOff
 		return reply{}, refusalOf(o)
 	case v == repeat:
 		return c.repeat(f, earlier)
@@ -303,6 +308,19 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return c.join(f)
 	}
 	return c.start(f)
+}
+
+// contend notes that a stranger waits for the channel. An order to end holds for it only if it came before that, which the playlist group must confirm.
+func (c *channel) contend(f *file, confirmed bool) error {
+	c.history.contested = time.Now()
+	if f.contended || !c.history.onAir {
+		return nil
+	}
+	if !confirmed {
+		return errUnconfirmed
+	}
+	f.contended = true
+	return nil
 }
 
 // awaitMissing returns nil once the files that may belong before this one have had their time. That ends with a moment

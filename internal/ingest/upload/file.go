@@ -36,6 +36,8 @@ type file struct {
 	joined, readAt time.Time
 	// lastCall is when its last wait for missing files began, on that clock.
 	lastCall time.Time
+	// contended says that it has waited for the channel while another sender was on air.
+	contended bool
 	// awaitedSince is when the read began that now waits for its sender, on that clock. It is nil if none does.
 	awaitedSince atomic.Pointer[time.Time]
 

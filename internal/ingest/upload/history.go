@@ -126,11 +126,13 @@ func (e *entry) dropRenditions() {
 	}
 }
 
-// begin notes a new broadcast, which replaces the uploader on air and any that was waiting.
+// begin notes a new broadcast, which replaces the uploader on air, one that has only just been stopped, and any that was waiting.
 func (h *history) begin(broadcast uint64, now time.Time) {
 	if cursor := h.cursor(); cursor != nil && h.sending(now) {
 		h.oust(&cursor.File, cursor.arrived)
 		h.contested = now
+	} else if run := h.run(); len(run) > 0 && now.Sub(run[len(run)-1].arrived) < playlist.OffAir {
+		h.oust(&run[len(run)-1].File, run[len(run)-1].arrived)
 	}
 	for _, o := range h.outsiders {
 		o.replaced = true
@@ -240,6 +242,8 @@ func (h *history) obeyOrder(now, heard time.Time) {
 		o.ordered = now.Sub(o.heard) < playlist.OffAir+length(&o.last)
 	}
 }
+
+func (h *history) endedByOrder() bool { return !h.onAir && h.obeyed == h.broadcast }
 
 // update takes what the playlist group says of the entries now.
 func (h *history) update(uploads *playlist.Uploads) {

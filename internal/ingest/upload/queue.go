@@ -82,7 +82,10 @@ func (c *channel) mustYield(f *file, v verdict) bool {
 	if len(arriving) > 1 || len(arriving) == 1 && now.Sub(f.readAt) < tooSlow {
 		return true
 	}
-	return v != next && slices.ContainsFunc(whole, func(other *file) bool {
+	if v == next {
+		return slices.ContainsFunc(whole, c.head.isResumedBy) // The rest of the cursor's own file has just come.
+	}
+	return slices.ContainsFunc(whole, func(other *file) bool {
 		theirs, _ := c.judge(other)
 		return goesBefore(other, theirs, f, v)
 	})

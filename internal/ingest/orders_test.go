@@ -1,0 +1,83 @@
+package ingest_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// under uploads a piece under a stream key and a name, and returns the status.
+func (u *uploads) under(streamKey, name string, number, content int) int {
+	return u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", streamKey, name, number), bytes.NewReader(piece(content, 2000))).Code
+}
+
+// An uploader reads no answers, so an order must hold for as long as it goes on. Each story begins when pieces 0 to 2 are listed, and returns what is listed after them.
+func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
+	for name, story := range map[string]func(u, other *uploads) []int{
+		"for as long as it sends, at any gateway": func(u, other *uploads) []int {
+			u.group.order()
+			for number := 3; number < 40; number++ {
+				[]*uploads{u, other}[number%2].refused(number, http.StatusConflict)
+				time.Sleep(2 * time.Second)
+			}
+			return nil
+		},
+		"until it pauses": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(14 * time.Second)
+			return u.send(4, 5)
+		},
+		"until its timestamps restart": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			u.ok(4, piece(500, 2000))
+			return []int{500}
+		},
+		"until it numbers from 0": func(u, other *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			return other.send(0, 1)
+		},
+		"until it has a new key": func(u, other *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			assert.Equal(u.t, http.StatusOK, other.under(rotatedKey, "", 4, 4))
+			return []int{4}
+		},
+		"and also one that it had replaced, and its second variant": func(u, other *uploads) []int {
+			assert.Equal(u.t, http.StatusOK, other.under(key, "high", 0, 500))
+			assert.Equal(u.t, http.StatusOK, other.under(key, "high", 1, 501))
+			go func() { assert.Equal(u.t, http.StatusConflict, other.under(key, "low", 1, 501)) }()
+			time.Sleep(10 * time.Millisecond)
+			u.group.order()
+			time.Sleep(2 * time.Second)
+			u.refused(3, http.StatusConflict)
+			assert.Equal(u.t, http.StatusConflict, other.under(key, "high", 2, 502))
+			assert.Equal(u.t, http.StatusConflict, other.under(key, "low", 2, 502))
+			return []int{500, 501}
+		},
+		"but a suspension does not": func(u, _ *uploads) []int {
+			u.group.suspendFor(time.Second)
+			return u.send(3, 4)
+		},
+		"unless another has taken the channel since": func(u, other *uploads) []int {
+			u.group.suspendFor(time.Second)
+			assert.Equal(u.t, http.StatusOK, other.under(key, "next", 0, 500))
+			u.refused(3, http.StatusConflict)
+			return []int{500}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withUploads(t, func(u *uploads) {
+				want := u.send(0, 2)
+				want = append(want, story(u, u.beside(member{u.group, 2}))...)
+				assert.Equal(u.t, want, u.order())
+			})
+		})
+	}
+}
