@@ -30,11 +30,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Checking](decisions/checks/checking.md)
 - [Playing a damaged source without convicting anyone](decisions/checks/concealment.md) *(replaced in part)*
 - [Outputs that nobody would have judged](decisions/checks/doubts.md)
+- [Evidence at the ledger's pace, and disputes without polling](decisions/checks/evidence-intake.md)
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
+- [One conviction for each cheat](decisions/checks/one-conviction.md)
 - [What the structural check leaves to a worker](decisions/checks/structural-check.md)
 - [Proving that honest runs cannot differ](decisions/checks/undefined-pixels.md)
-- [A verdict acts at once](decisions/checks/verdicts.md)
+- [A verdict acts at once](decisions/checks/verdicts.md) *(replaced in part)*
 
 ### Gateways
 
@@ -63,12 +65,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Video that pauses while the audio goes on](decisions/ingest/pauses.md) *(replaced in part)*
 - [A picture may not change inside a segment](decisions/ingest/picture-changes.md)
 - [Streams that ffmpeg plays and Tombola did not](decisions/ingest/quirks.md)
+- [Timestamp repair moves time, and drops no frame](decisions/ingest/repair-moves-time.md)
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
 - [What an SRT handshake proves](decisions/ingest/srt-handshakes.md)
 - [Sending a segment before its end is known](decisions/ingest/streaming-segmenter.md) *(replaced in part)*
 - [Stalls, backlogs and rival encoders](decisions/ingest/takeovers-and-backlogs.md)
-- [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md)
+- [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
+- [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
 
 ### Lab
 
@@ -85,20 +89,27 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Ledger
 
+- [One active version for the whole network](decisions/ledger/active-version.md)
+- [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
 - [What a commit costs](decisions/ledger/ledger-batching.md) *(replaced in part)*
 - [A ledger node under ten times the load](decisions/ledger/ledger-memory.md)
 - [A ledger node with a hundred gateways](decisions/ledger/ledger-packets.md) *(replaced in part)*
 - [Recovering a ledger node whose disk may be old](decisions/ledger/ledger-recovery.md)
+- [A ledger for a hundred gateways](decisions/ledger/many-gateways.md)
 - [Money format 4: ids, names, limits and secrets](decisions/ledger/money-format-4.md)
 - [One leader for all groups, and one rule for batches](decisions/ledger/one-leader.md)
-- [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md)
+- [Viewers read playlists through four homes of each group](decisions/ledger/playlist-homes.md)
+- [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)
+- [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md) *(replaced in part)*
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
 - [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
+- [A budget for retries](decisions/ledger/retry-budget.md)
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
+- [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 
 ### Measurements
 
@@ -127,6 +138,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Acknowledged cancels](decisions/payments/acknowledged-cancels.md)
 - [Paying for a source that does not decode](decisions/payments/damaged-sources.md)
+- [Charge for what was listed, and let a fund repay the rest](decisions/payments/fund.md)
 - [A draw that comes before its voids](decisions/payments/late-voids.md)
 - [A win that needs neither its worker nor its gateway](decisions/payments/lodged-tickets.md)
 - [What an operator can check](decisions/payments/operators-records.md)
@@ -199,8 +211,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Viewers
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
-- [Checking proofs in a browser](decisions/viewers/player.md)
-- [What playlists declare, and the time](decisions/viewers/playlist-tags.md)
+- [One loop fetches the player's video](decisions/viewers/player-feed.md)
+- [Checking proofs in a browser](decisions/viewers/player.md) *(replaced in part)*
+- [What playlists declare, and the time](decisions/viewers/playlist-tags.md) *(replaced in part)*
+- [What stock players need](decisions/viewers/stock-players.md)
 
 ## Bugs
 
@@ -253,6 +267,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
 - [An encoder with a rotated key threw the new one off](bugs/ingest/old-key-fences-new-encoder.md)
+- [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
 - [A gateway that woke from a pause dropped its encoders as idle](bugs/ingest/pause-drops-encoders.md)
 - [A cut-off gateway's last segments got no gap](bugs/ingest/positions-of-a-cut-off-gateway.md)
 - [After one dip, a publisher flooded its own uplink for good](bugs/ingest/publisher-floods-own-uplink.md)
@@ -271,6 +286,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A channel named `m` could not take encrypted SRT](bugs/ingest/srt-channel-named-m.md)
 - [A draining gateway threw away SRT video that it had acknowledged](bugs/ingest/srt-drain-drops-acknowledged.md)
 - [An SRT caller that was held up as it finished left its playlist open](bugs/ingest/srt-finish-taken-for-timeout.md)
+- [An SRT stream with a long latency lost its end](bugs/ingest/srt-loses-its-end.md)
 - [One lost packet failed an SRT handshake](bugs/ingest/srt-lost-handshake-reply.md)
 - [Three SRT packets killed a gateway](bugs/ingest/srt-packet-kills-gateway.md)
 - [An SRT caller that timed out closed its playlist](bugs/ingest/srt-timeout-taken-for-finish.md)
@@ -280,7 +296,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Ledger
 
-- [`ledger add` stopped the ledger until the newcomer had its snapshot](bugs/ledger/add-stops-ledger.md)
+- [`ledger add` stopped the ledger until the newcomer had its snapshot](bugs/ledger/add-stops-ledger.md) *(replaced in part)*
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
@@ -336,22 +352,23 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A starved worker finished jobs that had long been cancelled](bugs/payments/cancel-unread-behind-trailer.md)
 - [A convict got no ticket for a result that it had earned](bugs/payments/convicts-debts-lapse.md)
 - [A worker was paid for copies of outputs that were already listed](bugs/payments/copy-of-listed-output-is-paid.md)
+- [A result that crossed its cancel was paid, and never used](bugs/payments/crossed-result.md)
 - [An account's last segment was taken, worked on unpaid, and became a gap](bugs/payments/dry-account-gets-gap.md)
-- [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md)
+- [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md) *(replaced in part)*
 - [Jobs started up to 4 s after a suspension](bugs/payments/jobs-after-a-suspension.md)
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
-- [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md)
+- [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
 - [A worker raised its rate in mid-job, and was paid twenty times the cap](bugs/payments/rate-raised-in-mid-job.md)
 - [A result that was handed in late could be paid twice](bugs/payments/recalled-result-paid-twice.md)
 - [An account with uneven frames was refused with 40% of its deposit unspent](bugs/payments/refused-with-third-unspent.md)
 - [The reserve paid for new segments](bugs/payments/reserve-pays-for-segments.md)
 - [Two kinds of result were never handed in on the next link](bugs/payments/result-not-handed-in.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
-- [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md)
+- [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
 - [A gateway that stopped cleanly left a vanished worker's tickets standing](bugs/payments/stop-leaves-tickets.md)
-- [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md)
+- [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
 - [After a ledger outage, workers declined good tickets](bugs/payments/workers-decline-after-outage.md)
 
@@ -444,7 +461,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Long runs of gaps held up other channels' gap events](bugs/staff/leaps-starve-gap-events.md)
 - [A pause of the ledger was put down to workers](bugs/staff/ledger-wait-booked-as-compute.md)
 - [A deleted name escaped staff's limits](bugs/staff/old-name-escapes-limits.md)
-- [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md)
+- [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md) *(replaced in part)*
 - [One customer's lists stalled the API for staff](bugs/staff/one-customer-stalls-api.md)
 - [An owner could have a suspension and its usage forgotten](bugs/staff/owner-has-a-channel-forgotten.md)
 - [Edits that a node sent on to the leader used up their owner's allowance](bugs/staff/refused-edits-use-allowance.md)
@@ -452,6 +469,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One channel's `Retry-After` or 410 silenced every gateway](bugs/staff/retry-after-holds-all.md)
 - [A console and an API outlived their admin key](bugs/staff/revoked-admin-key-goes-on-serving.md)
 - [A broadcast could list video and make no event](bugs/staff/short-broadcast-without-events.md)
+- [The network's state improved a minute into a gateway's outage](bugs/staff/state-improves-in-an-outage.md)
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
 - [A mistyped upload URL showed the stream key in health and logs](bugs/staff/stream-key-in-health.md)
 - [An upgrade did not carry a channel's caps over to its account](bugs/staff/upgrade-drops-caps.md)
@@ -475,9 +493,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Video that joins late and steps back at once lost pictures to chunks](bugs/timestamps/chunks-lose-pictures.md)
 - ["An RTMP encoder is not told that its clock is too fast" did not repeat](bugs/timestamps/fast-clock-not-told.md)
 - [A held picture repeated its captions](bugs/timestamps/held-picture-repeats-captions.md)
-- [A jump of the clock was judged before its measure had come](bugs/timestamps/jump-is-judged-too-soon.md)
+- [A jump of the clock was judged before its measure had come](bugs/timestamps/jump-is-judged-too-soon.md) *(replaced)*
 - [A jump of the clock in or near a pause lost frames](bugs/timestamps/jumps-in-pauses.md)
-- [A track's first long lateness loses its frames](bugs/timestamps/late-track-loses-frames.md)
+- [A track's first long lateness loses its frames](bugs/timestamps/late-track-loses-frames.md) *(replaced)*
 - [A leap at a B-frame lost the rest of its GOP](bugs/timestamps/leap-among-b-frames.md)
 - [Negative composition offsets lost and bunched pictures](bugs/timestamps/negative-offsets.md)
 - [A picture turned back after its third keyframe](bugs/timestamps/orientation-lapses.md)
@@ -487,11 +505,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Sound at a new sample rate was restamped at the old one](bugs/timestamps/sample-rate-taken-for-a-stray.md)
 - [A second audio track replaced the first](bugs/timestamps/second-audio-track-replaces-first.md)
 - [An upload's last slide took the time of the motion after it](bugs/timestamps/slide-takes-the-next-uploads-time.md)
-- [Slow video with B-frames was taken for a jump of the clock](bugs/timestamps/slides-taken-for-jumps.md)
+- [Slow video with B-frames was taken for a jump of the clock](bugs/timestamps/slides-taken-for-jumps.md) *(replaced in part)*
 - [An upload of one picture a second was cut in the wrong place](bugs/timestamps/slow-upload-repeats-pictures.md)
-- [Sound stayed 0.5 to 3 s out of sync](bugs/timestamps/sound-stays-out-of-sync.md)
+- [Sound stayed 0.5 to 3 s out of sync](bugs/timestamps/sound-stays-out-of-sync.md) *(replaced in part)*
 - [Sound that took back its own hole was lost past the next keyframe](bugs/timestamps/sound-takes-back-its-hole.md)
 - [Slides with sound got a discontinuity each, by RTMP](bugs/timestamps/stall-before-each-slide.md)
+- [Uploaded slides were shown late, or got a discontinuity](bugs/timestamps/uneven-slides-moved.md)
 - [A stray timestamp at an upload's end lost seconds of the stream](bugs/timestamps/upload-ends-in-stray.md)
 - [An upload's end filled time that its next file needed](bugs/timestamps/upload-fills-time-too-soon.md)
 - [Uploads whose sound was sent ahead lost pictures](bugs/timestamps/upload-sound-ahead.md)
@@ -505,14 +524,15 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
 - [An uploader was taken for a rival of its own](bugs/uploads/lone-uploader-is-its-own-rival.md)
+- [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
 - [A refused uploader closed the first one's playlist](bugs/uploads/refused-uploader-ends-broadcast.md)
-- [A film that was replaced early is taken for retries when it is sent again](bugs/uploads/restarted-film-taken-for-retries.md)
-- [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md)
+- [A film that was replaced early is taken for retries when it is sent again](bugs/uploads/restarted-film-taken-for-retries.md) *(replaced)*
+- [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
 - [An uploaded `EXT-X-ENDLIST` got 200 and ended nothing](bugs/uploads/upload-endlist-ignored.md)
-- [What became of an upload](bugs/uploads/upload-fates.md)
+- [What became of an upload](bugs/uploads/upload-fates.md) *(replaced)*
 - [A replaced uploader took the channel back](bugs/uploads/upload-fenced-takes-back.md)
 - [Frames of an upload that got 200 were never listed](bugs/uploads/upload-remainder-lost.md)
 - [A replaced uploader took the channel back](bugs/uploads/upload-replaced-comes-back.md)
@@ -526,10 +546,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A dead encoder's uploads took the channel from the live one](bugs/uploads/upload-stale-takes-channel.md)
 - [One stalled upload turned the next twelve into gaps](bugs/uploads/upload-stalled-blocks-rest.md)
 - [The retry of a listed upload was refused where it had failed](bugs/uploads/upload-streamed-retry-refused.md)
-- [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md)
-- [Whose an upload is](bugs/uploads/whose-upload.md)
-- [An uploader whose numbers wrap loses files](bugs/uploads/wrapped-numbers-lose-files.md)
-- [An uploader whose numbers wrap is replaced by itself](bugs/uploads/wrapped-numbers-restart.md)
+- [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md) *(replaced)*
+- [Whose an upload is](bugs/uploads/whose-upload.md) *(replaced)*
+- [An uploader whose numbers wrap loses files](bugs/uploads/wrapped-numbers-lose-files.md) *(replaced)*
+- [An uploader whose numbers wrap is replaced by itself](bugs/uploads/wrapped-numbers-restart.md) *(replaced)*
 
 ### Viewers
 
@@ -550,6 +570,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The player stopped at a proxy's refusal, though other gateways had the video](bugs/viewers/player-stops-at-a-4xx.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
+- [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Silent video with one picture in a segment does not play](bugs/viewers/silent-slides-never-play.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
