@@ -1,5 +1,5 @@
 # many-gateways, with so many busy loops on the ledger's core that it fails, just as the cheats are caught.
-# Ten seconds after they end, every segment must be whole again.
+# Ten seconds after they end, every segment must be whole again. One core misses that, and two come close: see the journal's many-gateways.md.
 extends: many-gateways.yaml
 duration_s: 70
 cpus:

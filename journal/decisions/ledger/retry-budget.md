@@ -28,9 +28,25 @@ By calculation, the old rule had each call make about 85, which is 5,000 in all.
 
 In full runs in which the ledger was starved and held elections, failed calls for each successful `Sync` were 1.3 before this change, and 0.6 in a far harder squeeze after it. Other changes came between those runs.
 
+My first version had each held call look at the leader every 25 ms. With thousands held, that was 5% of a starved ledger's CPU. They now share one watcher.
+
+## Handshakes
+
+A link that is silent for 3 to 6 s is dialled again, and a worker tries every node. In a squeeze with 100 gateways, handshakes were the largest single cost: 92 of 612 ms a second.
+Go ran each to its end before the node's next heartbeat, so more links timed out. After the CPU came back, leaders changed for 8 s.
+
+Handshakes now take turns, in a queue for each protocol, so another node never waits behind workers. Each is followed by a rest as long as itself, and one that has waited 1.5 s is dropped.
+A semaphore alone would do nothing on one thread, where no two handshakes overlap; the rest is what empties the run queue.
+
+| One run each, with the watcher changed too | Handshakes, ms of CPU a second | First leader after the CPU came back |
+|---|---|---|
+| 100 gateways, before | 92 | 3.5 s |
+| 100 gateways, after | 36 | 0.1 s |
+| 40 gateways, before and after | 46 and 22 | Not read |
+
 ## What sheds, and what was not added
 
-I expected to need a limit on calls at the nodes, with priorities. Once nothing multiplied, no run needed one:
+I expected to need a limit on calls at the nodes too, with priorities. Calls turned out to limit themselves:
 
 - Each gateway has one `Sync`, one `Lodge`, one `BuyBooks` and one `Report` open at a time. A slow ledger gets fewer, larger calls.
 - Raft's batches grow as the node slows, so a command costs less just when CPU is short.
