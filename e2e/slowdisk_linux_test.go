@@ -45,7 +45,7 @@ func (n *network) hangArchive(node *cluster.Node) {
 	files, _ := filepath.Glob(filepath.Join(node.DataDir(), "archive", "*.entries"))
 	require.Len(t, files, 1)
 	background(t, exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-P", files[0],
-		"-e", "trace=fsync", "-e", "inject=fsync:delay_enter=600000000", "-p", strconv.Itoa(node.Process().PID())))
+		"-e", "trace=fdatasync,fsync", "-e", "inject=fdatasync,fsync:delay_enter=600000000", "-p", strconv.Itoa(node.Process().PID())))
 	eventually(t, "strace to have every thread", func() bool {
 		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", node.Process().PID()))
 		return !slices.ContainsFunc(threads, func(path string) bool {
@@ -54,7 +54,7 @@ func (n *network) hangArchive(node *cluster.Node) {
 		})
 	})
 	eventually(t, "a change", func() bool {
-		n.tombola("account", "fund", "demo", "--deposit=1", "--id=never-synced", "--timeout=1s")
+		require.NotZero(t, n.tombola("account", "fund", "demo", "--deposit=1", "--id=never-synced", "--timeout=1s").code, "it was confirmed")
 		return strings.Contains(node.LogTail(1000), "never-synced")
 	})
 }
