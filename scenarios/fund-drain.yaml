@@ -21,7 +21,11 @@ viewers: {count: 20}
 targets:
   incomplete: null
   excused.P2: null
-  excused.P3: null   # The cheat's held jobs are taken from it, with their checks.
+  excused.P3: null
+  allowances.unsampled.cases: {max: 0}
+  allowances.check_late.cases: {max: 0}
+  allowances.check_elsewhere.cases: {max: 0}
+  allowances.check_interrupted.share: {max: 0.25}   # The cheat's held jobs are taken from it, with their checks.
   allowances.result_late.share: null
   allowances.bought_as_check.share: null
   allowances.bought_after_loss.share: null
