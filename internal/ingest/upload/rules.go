@@ -44,22 +44,19 @@ const (
 
 // judge also returns the entry that a repeat repeats.
 func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict, *entry) {
-	earlier, outsider := h.find(f), h.outsiderOf(f, now)
-	// A low number may be a restart's, and after a silence any number may be one of another run or round.
-	ambiguous := f.Number <= 1 && len(h.run()) > 1 || h.overdue(arrived)
-	suspect := earlier != nil || outsider != nil || ambiguous || now.Sub(h.contested) < playlist.OffAir
-	cursor := h.cursor()
-	// A file that an earlier broadcast had may be that one's retry, however well it fits.
-	borrowed := earlier != nil && cursor != nil && earlier.Broadcast != cursor.Broadcast
-	keptOut := outsider != nil && h.keepsOut(outsider, arrived, now)
-	switch follows := cursor != nil && h.follows(f, suspect); {
-	case follows && !borrowed, earlier == nil && h.sending(arrived) && h.wrapsWithoutClock(f):
+	cursor, earlier, outsider := h.cursor(), h.find(f), h.outsiderOf(f, now)
+	if cursor != nil && h.follows(f, earlier != nil || outsider != nil || h.isSuspect(f, arrived, now)) {
+		if earlier != nil && earlier.Broadcast != cursor.Broadcast {
+			return later, nil // It may be an earlier broadcast's retry, so the sender on air gets its time first.
+		}
 		return next, nil
-	case follows:
-		return later, nil
+	}
+	switch {
+	case earlier == nil && h.sending(arrived) && h.wrapsWithoutClock(f):
+		return next, nil
 	case earlier != nil && !h.isReplay(earlier, arrived, now):
 		return repeat, earlier
-	case keptOut && !h.mayBeOwn(f, outsider, arrived):
+	case outsider != nil && h.keepsOut(outsider, arrived, now) && !h.mayBeOwn(f, outsider, arrived):
 		return ousted, nil
 	case earlier == nil && h.hasSkipped(f, arrived, now):
 		return skipped, nil
@@ -73,28 +70,44 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 	return stranger, nil
 }
 
+// isSuspect reports whether there is cause to think that a file is not from the sender on air.
+func (h *history) isSuspect(f *playlist.UploadFile, arrived, now time.Time) bool {
+	mayBeRestart := f.Number <= 1 && len(h.run()) > 1
+	hasRival := now.Sub(h.contested) < playlist.OffAir
+	return mayBeRestart || hasRival || h.overdue(arrived)
+}
+
 func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {
 	return o.ordered || o.replaced && h.sending(now) || !h.overdue(arrived)
 }
 
-// mayBeOwn reports whether a file that fits an outsider may be from the cursor's sender even so, as when that is the same encoder after a restart.
+// mayBeOwn reports whether a file that fits an outsider may be from the sender on air even so, as when that is the same encoder after a restart.
 func (h *history) mayBeOwn(f *playlist.UploadFile, o *outsider, arrived time.Time) bool {
 	cursor := h.cursor()
-	switch stillSends := o.last != o.from || arrived.Sub(o.heard) < length(&o.last)+dueSlack; {
-	case cursor == nil, stillSends && o.distance(f) < f.Begin.Sub(cursor.File.End).Abs():
+	if cursor == nil {
 		return false
-	case h.mayFollowLater(f, arrived):
+	}
+	fitsOutsiderBetter := o.distance(f) < f.Begin.Sub(cursor.File.End).Abs()
+	if fitsOutsiderBetter && o.stillSends(arrived) {
+		return false
+	}
+	if h.mayFollowLater(f, arrived) {
 		inRealTime := f.End.Sub(cursor.File.End) <= arrived.Sub(h.heard)+dueSlack
 		return inRealTime || h.isClose(f)
 	}
 	return h.hasSkipped(f, arrived, arrived) && comesAfter(f, &cursor.File)
 }
 
+// stillSends reports whether an outsider has sent a file since it lost the channel, or has one due.
+func (o *outsider) stillSends(now time.Time) bool {
+	return o.last != o.from || now.Sub(o.heard) < length(&o.last)+dueSlack
+}
+
 // habit returns the signs by which the cursor's sender's files follow each other, as the last pair showed that had none missing between them.
 func (h *history) habit() signs {
 	run := h.run()
 	for i := len(run) - 1; i > 0; i-- {
-		if found := signsOf(&run[i-1].File, &run[i].File); found&(nextNumber|adjoiningClock) != 0 {
+		if found := signsOf(&run[i-1].File, &run[i].File); found.hasOrder() {
 			return found | samePattern
 		}
 	}
@@ -103,18 +116,14 @@ func (h *history) habit() signs {
 
 // follows reports whether a file is the cursor's next. A suspect one must have every sign that its sender's files have had.
 func (h *history) follows(f *playlist.UploadFile, suspect bool) bool {
-	run := h.run()
-	cursor := &run[len(run)-1].File
-	found := signsOf(cursor, f)
-	switch {
-	case f.Number == cursor.Number && f.Stem == cursor.Stem:
-		return false
-	case found.has(h.habit()) && found&(nextNumber|adjoiningClock) != 0:
-		return true
-	case suspect:
+	cursor := &h.cursor().File
+	if f.Number == cursor.Number && f.Stem == cursor.Stem {
 		return false
 	}
-	return found.has(sameAddress|nextNumber) || found.has(samePattern|nextNumber|adjoiningClock)
+	found := signsOf(cursor, f)
+	asUsual := found.has(h.habit()) && found.hasOrder()
+	plausible := found.has(sameAddress|nextNumber) || found.has(samePattern|nextNumber|adjoiningClock)
+	return asUsual || plausible && !suspect
 }
 
 // wrapsWithoutClock reports whether a file 0 is from a sender whose files all have the same timestamps.
@@ -178,17 +187,25 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 			return false // Nothing tells the numbers before this wrap from those after it.
 		}
 	}
-	if len(run) == 0 || !h.sending(now) {
+	if !h.sending(now) || !h.precedesRun(f) {
 		return false
 	}
-	// It may be older than the record, or than the broadcast.
-	oldest := run[0]
-	if f.Number >= oldest.File.Number || !signsOf(&oldest.File, f).has(samePattern|sameHost) || comesAfter(&run[len(run)-1].File, f) {
+	if f.Number > 1 {
+		return true
+	}
+	// An encoder that restarts counts from 0 or 1. But it does not do so a moment after its only file, and its old numbers do not go on.
+	justOvertaken := len(run) == 1 && arrived.Sub(run[0].arrived) < dueSlack
+	return h.mayBeLateFirst(f, arrived) && (justOvertaken || h.moved.After(arrived))
+}
+
+// precedesRun reports whether a file looks like one that the sender on air made before the oldest that is remembered.
+func (h *history) precedesRun(f *playlist.UploadFile) bool {
+	run := h.run()
+	if len(run) == 0 {
 		return false
 	}
-	// But an encoder that restarts counts from 0 or 1. It does not do so within a moment of its only file, nor go on afterwards.
-	overtaken := len(run) == 1 && arrived.Sub(oldest.arrived) < dueSlack
-	return f.Number > 1 || h.mayBeLateFirst(f, arrived) && (overtaken || h.moved.After(arrived))
+	oldest, cursor := &run[0].File, &run[len(run)-1].File
+	return f.Number < oldest.Number && signsOf(oldest, f).has(samePattern|sameHost) && !comesAfter(cursor, f)
 }
 
 // mayBeLateFirst reports whether a file 0 or 1 would fit before a broadcast that has just begun without it.

@@ -34,6 +34,9 @@ const (
 
 func (s signs) has(all signs) bool { return s&all == all }
 
+// hasOrder reports whether a number or a timestamp puts the second file right after the first.
+func (s signs) hasOrder() bool { return s&(nextNumber|adjoiningClock) != 0 }
+
 // signsOf returns none for the files of two stream keys or ids.
 func signsOf(last, f *playlist.UploadFile) (found signs) {
 	if f.Sender != last.Sender {
