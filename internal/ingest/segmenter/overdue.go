@@ -8,7 +8,7 @@ import "github.com/tombola-live/tombola/internal/ingest/repair"
 // announced returns when the first picture is shown that is to end a pause, of those after a time. It is forever if there is none.
 func (s *Segmenter) announced(after ticks) ticks {
 	v := &s.video
-	from, first := max(after, v.last+max(slack, repair.MaxDelay*v.step())), forever
+	from, first := max(after, v.shown, v.last+max(slack, repair.MaxDelay*v.step())), forever
 	if s.open != nil {
 		from = max(from, s.open.first)
 	}
