@@ -43,8 +43,7 @@ func (r *Repairer) keepOffSilence(t *track) {
 	}
 	free := t.at(0).Near(*t.silence)
 	if early := free - t.at(0); early > t.held[0].Length/2 {
-		t.offset, r.partedAt = t.offset+early, free
-		t.lateOffset = new(t.offset)
+		t.offset, t.late, r.partedAt = t.offset+early, t.late+early, free
 	}
 }
 
@@ -62,12 +61,8 @@ func (r *Repairer) keepUp(t *track) {
 		kept = KeptSounds
 	}
 	holeIsAhead := t.at(0) < other.hole.end && other.last-other.hole.end <= longPause
-	at := t.at(0)
-	if t.number == other.number {
-		at += other.offset - t.offset // Without what rule 6 has added.
-	}
 	switch t.behind.frames++; {
-	case !other.begun, other.last-at <= Skew, holeIsAhead:
+	case !other.begun, other.last-t.at(0)+t.late <= Skew, holeIsAhead:
 		t.behind = lag{}
 	case t.behind.frames <= kept:
 		t.behind.since = other.last
@@ -83,18 +78,28 @@ func (r *Repairer) converge(t *track) {
 	if !t.isAudio && t.pause() > 0 {
 		t.noteHole()
 	}
-	rise := other.offset - t.offset
-	if !other.begun || rise <= 0 || !r.shareAClock(t, rise) {
-		return
-	}
 	// B-frames stay with the picture that they are shown before.
-	if t.at(0)+t.held[0].delay() <= t.lastShown() {
+	if !other.begun || t.at(0)+t.held[0].delay() <= t.lastShown() {
 		return
 	}
-	if rise > leastPause && other.lateOffset != nil && *other.lateOffset == other.offset {
-		t.held[0].AwaitedSound = rise
+	if other.late > 0 {
+		r.awaitLateSound()
+	} else if rise := other.offset - t.offset; rise > 0 && t.late == 0 && r.shareAClock(t, rise) {
+		t.offset, r.audio.number = other.offset, r.video.number
 	}
-	t.offset, r.audio.number = other.offset, r.video.number
+}
+
+// awaitLateSound moves the video by as much as rule 6 has moved the sound, whichever clocks they are on.
+// It first gives the sound time to come back, as it does after frames that were kept through a mute.
+func (r *Repairer) awaitLateSound() {
+	video, audio := &r.video, &r.audio
+	if audio.last <= r.partedAt+settle || audio.step() != 0 || apart(video.reached()+audio.late, audio.reached()) > Skew {
+		return
+	}
+	if audio.late > leastPause {
+		video.held[0].AwaitedSound = audio.late
+	}
+	video.offset, audio.late = video.offset+audio.late, 0
 }
 
 // shareAClock reports whether the tracks' timestamps say what is in sync, though the other's offset is greater by rise.

@@ -192,6 +192,9 @@ func (r *Repairer) Offset() mpegts.Ticks {
 	return r.audio.offset
 }
 
+// VideoOwes returns by how much the sound has been moved that the video has yet to follow. The sound seems that far ahead meanwhile.
+func (r *Repairer) VideoOwes() mpegts.Ticks { return r.audio.late }
+
 // VideoIdle returns how much sound has come since the last picture.
 func (r *Repairer) VideoIdle() mpegts.Ticks { return r.video.idle }
 

@@ -54,6 +54,7 @@ func (r *Repairer) bestClock(t *track) clock {
 			best, least = c, miss
 		}
 	}
+	consider(clock{t.number, t.offset - t.late})
 	for _, c := range r.recent {
 		if c.number > t.number && c.number < t.other.number {
 			consider(c)
@@ -207,6 +208,8 @@ func (t *track) likelyStray(h haste) bool {
 		return t.nextMessage(0) == len(t.held) && (t.breaks() || t.isAudio && t.pause() == 0 && t.passesOther(0))
 	case t.pause() > 0:
 		return false
+	case t.at(len(t.held)-1) == t.last: // They stand still.
+		return true
 	}
 	announced := t.at(0) <= t.lastShown()
 	return t.breaks() || t.step() > Jitter && !announced && t.lapse() < t.step()/2 && t.passesOther(0)
@@ -241,14 +244,14 @@ func (t *track) offsetAfterBreak() ticks {
 // beginClock is rule 3.
 func (r *Repairer) beginClock(t *track, offset ticks) {
 	r.breaks++
-	t.clock, t.held[0].Jumped = clock{r.breaks, offset}, true
+	t.clock, t.late, t.held[0].Jumped = clock{r.breaks, offset}, 0, true
 	r.recent = append(r.recent[max(0, len(r.recent)+1-keptClocks):], t.clock)
 	r.partedAt = t.at(0)
 }
 
 // join puts a track on a clock that the other has been on.
 func (r *Repairer) join(t *track, c clock) {
-	t.clock, t.held[0].Jumped = c, c.number != t.number
+	t.clock, t.late, t.held[0].Jumped = c, 0, c.number != t.number
 	if t.step() != 0 && !t.mend() {
 		t.mendAfterHole()
 	}

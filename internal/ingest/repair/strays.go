@@ -14,13 +14,16 @@ const Bunched = 4 * ms
 // mend restamps the first held frames if a later one has come at least half of the way back from their step.
 // A rate that merely changes has no frames that overlap, and is left alone.
 func (t *track) mend() bool {
-	step, pace, due := t.step(), t.pace(), t.due()
-	overlaps := step < 0
+	pace, due := t.pace(), t.due()
+	overlaps, astray := t.step() < 0, apart(t.step(), 0)
 	for n := 1; n < len(t.held); n++ {
 		at := t.at(n)
 		due += t.lasts(n-1, pace)
 		overlaps = overlaps || at-t.at(n-1) < Bunched
-		if t.held[n].Untimed || !overlaps || apart(at, due) > apart(step, 0)/2 {
+		if at == t.last { // Timestamps that stand still stray further with each frame.
+			astray = max(astray, due-at)
+		}
+		if t.held[n].Untimed || !overlaps || apart(at, due) > astray/2 {
 			continue
 		}
 		if !t.isAudio && at > t.last {
@@ -32,15 +35,15 @@ func (t *track) mend() bool {
 	return false
 }
 
-// mendAfterHole takes a message of sound that steps forward. If the next goes a part of the way back, the hole
-// is shorter than it seemed, and the message is put just before that one.
+// mendAfterHole takes a message of sound that steps forward. If the next goes back to nearer the length of its pause,
+// the hole is shorter than it seemed, and the message is put just before that one.
 func (t *track) mendAfterHole() {
 	n := t.nextMessage(0)
 	if !t.isAudio || n == len(t.held) {
 		return
 	}
 	back := t.at(n-1) + t.held[n-1].Length - t.at(n)
-	if back > Wobble && back < t.step() {
+	if back > Wobble && back < t.step() && t.step()-t.lapse() > back/2 {
 		t.restamp(n, t.at(0)-back, t.pace())
 	}
 }

@@ -47,8 +47,8 @@ type track struct {
 	// For sound: how long its latest message lasts, and where the silence ends that has followed its last frame, if any.
 	message ticks
 	silence *mpegts.Time
-	// lateOffset is the last offset that it was given for coming after such silence.
-	lateOffset *ticks
+	// late is how much of its offset it was given for coming after such silence, and the video has yet to follow.
+	late ticks
 
 	// For video.
 	display display
@@ -146,13 +146,13 @@ func (t *track) step() ticks {
 	var usual bool
 	switch shuffle := t.held[0].shuffle; {
 	case t.isAudio:
-		usual = apart(interval, pace) <= Wobble
+		usual = interval > 0 && apart(interval, pace) <= Wobble
 	case len(t.intervals) == 0 && interval >= 0:
 		usual = interval < slowest
 	case shuffle > 0:
 		usual = apart(interval, 0) <= second+(2+shuffle)*pace
 	default:
-		usual = interval >= 0 && interval <= 2*pace+ms
+		usual = interval > 0 && interval <= 2*pace+ms
 	}
 	if usual {
 		return 0

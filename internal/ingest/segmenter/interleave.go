@@ -178,6 +178,7 @@ func (s *Segmenter) waits(l *lane) (other *lane, _ bool) {
 	other, inDoubt, needs, patience := &m.audio, sounds, max(first.at-videoLead, s.soundBefore(first)), basePatience
 	if l == other {
 		other, inDoubt, needs, patience = &m.video, pictures, first.at-audioLead, min(patience, s.target-s.video.last+viewerSlack)
+		patience += s.repairer.VideoOwes()
 	}
 	if inDoubt > 0 {
 		patience, other.absent = forever, false // It has not paused.
@@ -241,6 +242,9 @@ func (s *Segmenter) releaseAll() error {
 	m := &s.interleaver
 	if len(m.video.queue) > 0 && m.video.newest-m.audio.otherWas >= minLocked {
 		m.audio.absent = true
+	}
+	if !s.fileEnds && m.audio.begun && m.video.newest-m.audio.newest > slack {
+		m.audio.absent, m.audio.lag = true, 0 // The stream has ended, so the rest has silence.
 	}
 	if err := errors.Join(s.standIn(&m.video), s.standIn(&m.audio)); err != nil {
 		return err

@@ -210,13 +210,17 @@ func TestSoundThatFallsSecondsBehindForGoodEndsInSync(t *testing.T) {
 
 // ffmpeg's encoder and muxer keep the last frames before a mute, and send them when it ends.
 func TestSoundThatWasKeptThroughAMuteIsPlayedAndMovesNothingElse(t *testing.T) {
-	for _, mute := range []int64{4 * second, 12 * second} {
+	for _, c := range []struct{ mute, otherClock int64 }{{4 * second, 0}, {12 * second, 0}, {4 * second, 3600 * second}, {12 * second, 3600 * second}} {
+		mute := c.mute
 		inputs := slices.DeleteFunc(encoder{step: 3000, frames: 900, gop: 60, audio: true}.inputs(), func(in input) bool {
 			return in.codec == mpegts.AAC && in.sent >= 7*second && in.sent < 7*second+mute
 		})
 		for i, in := range inputs {
 			if in.codec == mpegts.AAC && in.sent >= 7*second-3*audioStep && in.sent < 7*second {
 				inputs[i].sent = 7*second + mute
+			}
+			if in.codec == mpegts.AAC && in.sent > second {
+				inputs[i].move(c.otherClock)
 			}
 		}
 		v := cutDeclared(t, inSendingOrder(inputs), always)

@@ -117,3 +117,71 @@ func TestFramesInHandWhenABroadcastBreaksOffAreNamed(t *testing.T) {
 	s.Abandon()
 	require.Equal(t, books{segmenter.Count{Pictures: 75}, segmenter.Count{Pictures: 60}, segmenter.Count{Pictures: 15}, []segmenter.Cause{segmenter.BrokeOff}}, b)
 }
+
+// requireShownInOrder demands that the timestamps have the pictures in the order in which a decoder gives them. A worker relies on that.
+func (v *viewer) requireShownInOrder() {
+	shown := slices.Compact(slices.Clone(v.pictures)) // A picture may be held.
+	require.Equal(v.t, upTo(len(shown)), shown)
+}
+
+func TestSoundThatComesTooLateLeavesBFramesInOrder(t *testing.T) {
+	t.Parallel()
+	all := closedFilms(t)
+	rapid.Check(t, func(t *rapid.T) {
+		f := rapid.SampledFrom(all).Draw(t, "film")
+		inputs := f.withSound(rapid.SampledFrom([]int{1, 16}).Draw(t, "sounds in a message"), 0)
+		from := filmStart + rapid.Int64Range(6000, 12_000).Draw(t, "from")*milli
+		until := from + rapid.Int64Range(2000, 7000).Draw(t, "length")*milli
+		otherClock := rapid.SampledFrom([]int64{0, 3600 * second}).Draw(t, "the sound's clock")
+		for i, in := range inputs {
+			if in.codec == mpegts.AAC && in.sent >= from {
+				inputs[i].sent = max(in.sent, until)
+			}
+			if in.codec == mpegts.AAC && in.sent >= filmStart+2*second {
+				inputs[i].move(otherClock)
+			}
+		}
+		v := cutLiveOrUpload(t, inSendingOrder(inputs))
+		v.requireShownInOrder()
+		pictures, sounds := v.played()
+		const at = 28 * second
+		require.InDelta(t, at/audioStep*audioStep-at, sounds[at/audioStep][0].at.Sub(pictures[int(at/f.step)][0].at), milli, "the sync at 28 s")
+	})
+}
+
+func TestTimestampsThatStandStillForAWhileAreSpreadOut(t *testing.T) {
+	t.Parallel()
+	all := closedFilms(t)
+	rapid.Check(t, func(t *rapid.T) {
+		r := rapid.SampledFrom(all).Draw(t, "film").trial(1, 0)
+		from, length := filmStart+rapid.Int64Range(2000, 9000).Draw(t, "from")*milli, rapid.Int64Range(100, 1600).Draw(t, "length")*milli
+		for i, in := range r.inputs {
+			if since := int64(in.DTS) - from; since > 0 && since < length {
+				r.inputs[i].move(-since)
+			}
+		}
+		r.within = 100 * milli // Each track may be a frame off without doubt.
+		v := r.play(t, drawPace(t))
+		v.requireShownInOrder()
+		require.Zero(t, v.discontinuities)
+
+		uploaded := upload(t, r.inputs)
+		uploaded.requireShownInOrder()
+		pictures, _ := uploaded.played()
+		for n := 3; n < len(r.frames); n++ { // The first frame that slips raises no doubt, and its B-frames go with it.
+			if before, shown := pictures[n-3][0], pictures[n][0]; before.timeline == shown.timeline && shown.at.Sub(before.at) < 4*milli {
+				t.Fatalf("uploaded pictures are bunched at %d", n)
+			}
+		}
+	})
+}
+
+func TestAStreamWhoseSoundEndsFirstHasSilenceToItsEnd(t *testing.T) {
+	t.Parallel()
+	r := shoot(t, 30, pyramid).trial(1, 0)
+	fault{kind: "detour", from: filmStart + 2*second, to: filmStart + 2*filmLength, by: 4 * second}.strike(r.inputs, r.clean)
+	for _, seg := range cutDeclared(t, r.inputs, always).segments {
+		info, _ := mpegts.Scan(seg.Data)
+		require.NotEmpty(t, info.Audio.Units)
+	}
+}

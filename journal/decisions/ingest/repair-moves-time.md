@@ -27,27 +27,27 @@ The four rules lost because every rise of an offset became a discontinuity, and 
 
 ## Figures
 
-Real x264 and x265 video, with sound in messages of 1 to 16 frames, from 0.3 s ahead to 0.5 s late. [The generator](repair-moves-time.compare.patch) ran with `SEED=77 N=400`. The rules were fitted to seed 1 only.
+Real x264 and x265 video, with sound in messages of 1 to 16 frames, from 0.3 s ahead to 0.5 s late. [The generator](repair-moves-time.compare.patch) ran with `SEED=78 N=400`, after the last change. The rules were fitted to seed 1.
 Each cell is `0855db6f`, then the new stage. "Pictures out of sync" are over 100 ms from their sound, in all 400 streams. A loss of sync lasts if it is over 40 ms from the keyframe 2 s after the fault.
 
 | 400 streams each, with | Streams that lose frames | Frames lost | Pictures out of sync | Lasting | Extra discontinuities |
 |---|---|---|---|---|---|
-| A pause or mute, and clumps | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
-| One stray timestamp | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
-| A relay's stall | 0, 0 | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
-| One jump | 0, 0 | 0, 0 | 168, 168 | 0, 0 | 0, 0 |
-| A switch of feeds, half of them between keyframes | 81, 80 | 4,260, 4,241 | 29, 29 | 0, 0 | 0, 0 |
-| One track that leaves its clock for up to 4 s | 52, 0 | 3,055, 0 | 6,353, 7,148 | 0, 0 | 0, 0 |
-| A jump, and a pause or mute | 2, 0 | 8, 0 | 164, 197 | 0, 0 | 1, 1 |
-| A jump within 0.7 s of the end of one | 2, 0 | 24, 0 | 230, 428 | 0, 0 | 0, 0 |
-| A jump in the first second | 2, 0 | 8, 0 | 162, 169 | 0, 0 | 0, 0 |
-| Three jumps in a second | 10, 0 | 412, 0 | 950, 1,501 | 0, 1 | 2, 0 |
-| Uploads with a stray | 1, 0 | 21, 0 | 11, 48 | 0, 0 | 0, 0 |
-| Uploads with a jump | 0, 0 | 0, 0 | 219, 219 | 0, 0 | 0, 0 |
-| Uploads with a jump, and a pause or mute | 0, 0 | 0, 0 | 136, 172 | 0, 0 | 2, 2 |
+| A pause or mute, and clumps | 1; 0 | 2; 0 | 0; 0 | 0; 1 | 0; 0 |
+| One stray timestamp | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| A relay's stall | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| One jump | 0; 0 | 0; 0 | 143; 143 | 0; 0 | 0; 0 |
+| A switch of feeds, half of them between keyframes | 105; 105 | 5,368; 5,343 | 44; 44 | 0; 0 | 0; 0 |
+| One track that leaves its clock for up to 4 s | 55; 0 | 2,769; 0 | 7,644; 8,717 | 0; 0 | 0; 0 |
+| A jump, and a pause or mute | 1; 1 | 1; 1 | 184; 143 | 0; 0 | 2; 2 |
+| A jump within 0.7 s of the end of one | 5; 0 | 436; 0 | 543; 675 | 2; 1 | 1; 2 |
+| A jump in the first second | 0; 0 | 0; 0 | 204; 204 | 0; 0 | 0; 0 |
+| Three jumps in a second | 12; 0 | 415; 0 | 1,003; 1,588 | 0; 0 | 0; 1 |
+| Uploads with a stray | 1; 0 | 17; 0 | 22; 60 | 0; 0 | 0; 0 |
+| Uploads with a jump | 0; 0 | 0; 0 | 170; 170 | 0; 0 | 0; 0 |
+| Uploads with a jump, and a pause or mute | 1; 1 | 1; 1 | 242; 250 | 0; 0 | 1; 1 |
 
 What a switch still loses is pictures before the new feed's first keyframe, which cannot be decoded. They are now named.
-Sound that used to be dropped is now played out of sync for a moment, so that column rose. One stream of 5,200 is out of sync for longer than before.
+Sound that used to be dropped is now played out of sync for a moment, so that column rose. Two streams of 5,200 stay out of sync too long, as two others did before.
 Twenty files of odd encoders gave the same segments, frames and picture times as before.
 
 ### What each change gained
@@ -71,6 +71,17 @@ Now the lateness is added to the lag. It adds 3.7 s in all, and 8.5 s if it come
 
 Late pictures are still shown all at once. Moving them would lengthen the stream at every pause of an encoder with lookahead, which keeps up to 64 frames.
 
+## What a second tester found
+
+A model-run test decoded what viewers got of numbered pictures.
+
+| Find | Cause | Fix |
+|---|---|---|
+| After late sound, B-frames were out of order, and one or two were not shown | The backlog of sound came at once, was moved seconds ahead, and made the video seem to have paused among its B-frames | The interleaver allows for what the video has yet to follow |
+| With the tracks on different clocks, late sound stayed ahead for good | Only offsets on one clock converged | The video follows what lateness has added, on any clock |
+| Timestamps that stood still for a second had their pictures shown at once | An interval of 0 raised no doubt | It is a step, and is mended like a stray |
+| A stream whose sound ended first had segments without sound | The sound was taken to be behind | A stream's end is filled with silence |
+
 ## Counting
 
 The segmenter counts each frame in, out, or dropped for a named cause. What a flush leaves over is named as a bug, and every test of the package demands that there is none. Counting found two more losses:
@@ -87,6 +98,6 @@ Drops are kept apart from troubles, since a channel that sends SCTE-35 is not de
 
 ## Tests
 
-`TestRules` and a property test in `internal/ingest/repair`. `TestNoFaultOfTimingDropsAFrame` and `TestEveryFrameThatIsNotPlayedHasANamedCause` in `internal/ingest/segmenter`, where every property test also passed 5,000 streams.
+`TestRules` and a property test in `internal/ingest/repair`. `TestNoFaultOfTimingDropsAFrame` and `TestEveryFrameThatIsNotPlayedHasANamedCause` in `internal/ingest/segmenter`, where every property test also passed 600 streams, and 5,000 before the last fixes.
 
 That package's tests took 77 s on one core, and now take 25 s with more of them. Each film is encoded once, a segment's chunks are scanned once in place of once for each chunk, and the checks that run for every frame no longer call `require` unless they fail.
