@@ -178,7 +178,8 @@ func (c *chronicle) work() {
 		engine := pick(dice, "a", "b", "c")
 		c.do(admin, pick[proto.Message](dice, &pb.ApproveEngineRequest{RequestId: c.id(), Id: engine}, &pb.RetireEngineRequest{RequestId: c.id(), Id: engine}))
 	case n == 22:
-		c.down[dice.IntN(3)], c.noBackups = dice.IntN(3) > 0, dice.IntN(2) == 0
+		c.down[dice.IntN(3)].Store(dice.IntN(3) > 0)
+		c.noBackups.Store(dice.IntN(2) == 0)
 	case n == 23: // Another branch may have given the name to somebody else.
 		c.do(admin, &pb.CreateAccountRequest{Name: "late", Owner: key(c.id())})
 		c.do(admin, &pb.FundAccountRequest{RequestId: c.id(), Account: "late", Deposit: 1000})

@@ -422,7 +422,7 @@ func TestAHoleBeforeABackupIsNoHole(t *testing.T) {
 		s.createChannel("news", "first")
 		s.rotate("second")
 		s.lose()
-		s.noBackups = false
+		s.noBackups.Store(false)
 		s.rotate("third")
 		out := s.restore("")
 		require.False(t, out.Paused)

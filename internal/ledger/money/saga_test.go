@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,8 +37,8 @@ type saga struct {
 	folders []string
 	stop    func()
 	// down has the nodes that archive nothing for now, and noBackups keeps all from healing the hole.
-	down      [3]bool
-	noBackups bool
+	down      [3]atomic.Bool
+	noBackups atomic.Bool
 	// heard, if set, is given each entry that the ledger applies.
 	heard func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment)
 	// paid is what staff's bank has sent, once for each id.
@@ -89,7 +90,7 @@ func (s *saga) run(m *money.Machine) {
 		Unlocked: func(u *moneyv1.Unlock) { s.paid[fmt.Sprint(u.Holder, u.RequestId, " ", u.Amount)] = u.Amount },
 		Applied: func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment) {
 			for i, w := range nodes {
-				if !s.down[i] {
+				if !s.down[i].Load() {
 					w.Append(follows, entry, after)
 				}
 			}
@@ -101,8 +102,14 @@ func (s *saga) run(m *money.Machine) {
 	s.m, s.leadership, s.stop = m, s.random.Uint64(), func() { cancel(); running.Wait() }
 }
 
+func (s *saga) bringAllUp() {
+	for node := range s.down {
+		s.down[node].Store(false)
+	}
+}
+
 func (s *saga) freeze(m *money.Machine, node int) *archive.Frozen {
-	if s.noBackups || s.down[node] {
+	if s.noBackups.Load() || s.down[node].Load() {
 		return nil
 	}
 	head, write := m.FreezeWithHead()
@@ -133,10 +140,11 @@ func (s *saga) hole(entries func(), nodes ...int) string {
 	s.settle()
 	before := s.hash()
 	for node := range s.down {
-		s.down[node] = len(nodes) == 0 || slices.Contains(nodes, node)
+		s.down[node].Store(len(nodes) == 0 || slices.Contains(nodes, node))
 	}
 	entries()
-	s.down, s.noBackups = [3]bool{}, true
+	s.noBackups.Store(true)
+	s.bringAllUp()
 	return before
 }
 
@@ -181,7 +189,8 @@ func (s *saga) moneyOf(backup []byte) *money.Machine {
 func (s *saga) load(backup []byte) {
 	m := s.moneyOf(backup)
 	s.stop()
-	s.down, s.noBackups = [3]bool{}, false
+	s.noBackups.Store(false)
+	s.bringAllUp()
 	s.run(m)
 	s.applied(nil, m.Apply(money.RestoreCommand(backup)).(money.Result))
 	s.unixMs += 1000
