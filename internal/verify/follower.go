@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,6 +26,8 @@ type follower struct {
 	Options
 	channel  string
 	playlist *url.URL
+	// forChromium says that the playlist may list another rendition where its own is missing.
+	forChromium bool
 	// base is where the playlist last came from, and gaps has the URIs of the gaps that were found empty.
 	base   *url.URL
 	gaps   map[string]bool
@@ -154,6 +157,9 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 		return err
 	}
 	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.result.Name, Hash: proof.Sum(segment.body)}
+	if f.forChromium {
+		got.Rendition = path.Base(path.Dir(u.Path))
+	}
 	origin, _ := p.Origin(got.Rendition)
 	if err := p.Verify(f.Network, got); err != nil {
 		signed := got

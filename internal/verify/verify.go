@@ -116,8 +116,8 @@ func Run(ctx context.Context, opts Options) (Report, error) {
 	report.Renditions = make([]Rendition, len(playlists))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, u := range playlists {
-		report.Renditions[i].Name = strings.TrimSuffix(path.Base(u.Path), ".m3u8")
 		f := follower{Options: opts, channel: report.Channel, playlist: u, result: &report.Renditions[i]}
+		f.result.Name, f.forChromium = strings.CutSuffix(strings.TrimSuffix(path.Base(u.Path), ".m3u8"), ".chromium")
 		group.Go(func() error { return f.follow(ctx) })
 	}
 	if err = group.Wait(); err == nil {

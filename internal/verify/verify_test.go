@@ -193,3 +193,18 @@ func TestNamesWhatIsWrong(t *testing.T) {
 		})
 	}
 }
+
+func TestChecksThePlaylistsOfChromiumsOwnPlayer(t *testing.T) {
+	t.Parallel()
+	// The second is as where 720p has been left out.
+	for _, alter := range []cdn{nil, func(path string, body []byte, fetch func(string) []byte) []byte {
+		if strings.HasSuffix(path, "720p.chromium.m3u8") {
+			return fetch("480p.chromium.m3u8")
+		}
+		return body
+	}} {
+		report, err := verify.Run(t.Context(), verify.Options{URL: serve(t, alter) + "news/index.chromium.m3u8", Network: signers.Network.Key(), Segments: 2})
+		require.NoError(t, err)
+		require.Equal(t, []string{"720p", "480p"}, []string{report.Renditions[0].Name, report.Renditions[1].Name})
+	}
+}

@@ -179,7 +179,8 @@ export class Feed {
     const position = this.#place(playlist);
     const entry = playlist.entries[position - playlist.first];
     if (!entry) {
-      await this.#doubtIdleness(step, best, playlist, position);
+      if (playlist.next < position) await this.#noticeRestore(step, playlist);
+      await this.#lookElsewhere(step, best, position);
       return false;
     }
     if (this.#viewer.full()) return false;
@@ -238,19 +239,27 @@ export class Feed {
   }
 
   /**
-   * A playlist may have nothing new though the channel has: a cache is stuck, or a restore has taken positions back.
+   * Starts over if a restore of the ledger has taken positions back. It is given a playlist that ends too early.
+   * A cache's old copy does too, but its last segment is not later than what has been played.
+   * @param {AbortSignal} signal
+   * @param {Playlist} playlist
+   */
+  async #noticeRestore(signal, playlist) {
+    const newest = playlist.entries.findLast(({ gap }) => !gap);
+    if (!newest) return;
+    const time = await this.#channel.claimedTime(signal, newest.position).catch(() => undefined);
+    if (time === undefined) return;
+    const untimed = time === 0;
+    if (untimed || time > (this.#last?.time ?? 0)) [this.#next, this.#last] = [undefined, undefined];
+  }
+
+  /**
+   * While nothing new is listed, it asks another gateway now and then, since a cache may be stuck.
    * @param {AbortSignal} signal
    * @param {string} rendition
-   * @param {Playlist} playlist
    * @param {number} position
    */
-  async #doubtIdleness(signal, rendition, playlist, position) {
-    const newest = playlist.entries.findLast(({ gap }) => !gap);
-    if (newest && playlist.next < position) {
-      // An old copy of the playlist ends early too, but not with video that is later than what has been played.
-      const time = await this.#channel.claimedTime(signal, newest.position).catch(() => -1);
-      if (time === 0 || time > (this.#last?.time ?? 0)) [this.#next, this.#last] = [undefined, undefined];
-    }
+  async #lookElsewhere(signal, rendition, position) {
     if (performance.now() - Math.max(this.#grewAt, this.#lookedElsewhereAt) < lookElsewhereEveryMs) return;
     this.#lookedElsewhereAt = performance.now();
     await this.#channel.lookElsewhere(signal, rendition, position);

@@ -74,8 +74,9 @@ export class Player {
   #time = 0;
   #movedAt = -Infinity;
   #stalled = true;
-  /** @type {{at: number, nudged: boolean} | undefined} since when the browser has had video that it does not play */
-  #stuck;
+  /** @type {number | undefined} since when the browser has had video that it does not play */
+  #stuckAt;
+  #nudged = false;
   #undecodable = false;
 
   /**
@@ -189,7 +190,7 @@ export class Player {
 
   #dropBuffer() {
     this.#buffer?.destroy();
-    [this.#buffer, this.#time, this.#stuck] = [undefined, 0, undefined];
+    [this.#buffer, this.#time, this.#stuckAt, this.#nudged] = [undefined, 0, undefined, false];
   }
 
   /** Skips all that is in hand but for the live delay. */
@@ -207,6 +208,7 @@ export class Player {
   #tick() {
     if (this.#life.signal.aborted) return;
     this.#watchVideo();
+    this.#stayInBuffer();
     this.#unstick();
     this.#keepPace();
     this.#fillBuffer();
@@ -234,27 +236,37 @@ export class Player {
     if (began && this.#starved && this.#atLiveEdge) this.#pace.noteStall();
   }
 
-  /** Deals with a browser that has video and does not play it: first by a seek, and then by a new buffer. */
+  /** Deals with a browser that has video and does not play it: first by a tiny seek, and then by a new buffer. */
   #unstick() {
-    const [buffer, video, now] = [this.#buffer, this.#video, performance.now()];
-    if (!buffer) return;
-    if (video.buffered.length > 0 && video.currentTime < video.buffered.start(0) - 1) {
-      video.currentTime = video.buffered.start(0);
-    }
-    const { ahead, later } = buffer.playhead();
-    const idle = !this.#paused && !video.ended && now - this.#movedAt > nudgeAfterMs;
-    const hasMore = later.length > 0 || this.#queue.length > 0;
-    this.#stuck = idle && (ahead > 1 || hasMore) ? (this.#stuck ?? { at: now, nudged: false }) : undefined;
-    const stuckMs = this.#stuck ? now - this.#stuck.at : 0;
-    const waitsForMore = video.readyState === video.HAVE_CURRENT_DATA;
-    if (buffer.failed || (hasMore && stuckMs > stuckAfterMs)) {
-      this.#undecodable = buffer.failed && video.played.length === 0;
+    if (!this.#buffer) return;
+    const video = this.#video;
+    const { ahead, later } = this.#buffer.playhead();
+    const hasLaterSegment = later.length > 0 || this.#queue.length > 0;
+    const stuckMs = this.#timeStuck(ahead > 1 || hasLaterSegment);
+
+    if (this.#buffer.failed || (hasLaterSegment && stuckMs > stuckAfterMs)) {
+      this.#undecodable = this.#buffer.failed && video.played.length === 0;
       this.#queue.unshift(...later);
       this.#dropBuffer();
-    } else if (this.#stuck?.nudged === false && stuckMs > nudgeAfterMs && waitsForMore) {
-      this.#stuck.nudged = true;
+    } else if (stuckMs > nudgeAfterMs && !this.#nudged && video.readyState === video.HAVE_CURRENT_DATA) {
+      this.#nudged = true;
       video.currentTime += 0.001;
     }
+  }
+
+  /** Returns for how many ms the picture has stood still with video in hand. @param {boolean} hasVideo */
+  #timeStuck(hasVideo) {
+    const now = performance.now();
+    const still = !this.#paused && !this.#video.ended && now - this.#movedAt > nudgeAfterMs;
+    if (!still || !hasVideo) [this.#stuckAt, this.#nudged] = [undefined, false];
+    else this.#stuckAt ??= now;
+    return now - (this.#stuckAt ?? now);
+  }
+
+  /** A browser that plays an ended video again goes to time 0, which it may have dropped. */
+  #stayInBuffer() {
+    const { buffered, currentTime } = this.#video;
+    if (buffered.length > 0 && currentTime < buffered.start(0) - 1) this.#video.currentTime = buffered.start(0);
   }
 
   #keepPace() {

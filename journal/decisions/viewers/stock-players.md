@@ -50,3 +50,7 @@ The added discontinuities are not counted once they leave, which the standard fo
 **A wrong guess.** Chromium seemed to die at one reconnect in four. The test's page had let the browser pause a muted video, and read another player's picture in its place.
 
 It still fails if more than three segments appear between two reloads, since it skips to the last three and leaves itself a hole. That was seen once, after a stall of 7 s.
+
+## Outages of the ledger
+
+With the ledger paused for 45 s, hls.js on one rendition and Shaka on two ran out of retries, as they did on `0855db6f`. video.js goes on, but about 10 s later than the others.
