@@ -16,7 +16,7 @@ import (
 // Chromium's own player, in a bare video element, fails for good on three things that HLS allows:
 //
 //   - It finds its place by the dates, to the nearest second. So it fetches a shorter segment again while that is the newest.
-//   - It cannot start on fewer than three segments.
+//   - When it starts or resumes with no segment left to fetch, it reloads the playlist once, and needs that to list another.
 //   - It cannot cross a gap that has no discontinuity, and does not turn to another rendition at one.
 //
 // Other players need the dates, and should not wait. So it gets playlists of its own, with the same positions.
@@ -32,9 +32,8 @@ const (
 
 const (
 	chromiumSuffix = ".chromium"
-	chromiumNeeds  = 3
 	// lateAfter is how long a channel may list nothing before Chromium is given what there is.
-	lateAfter = 3 * time.Second
+	lateAfter = 5 * time.Second
 )
 
 var formHeader = []string{"Accept-Encoding"}
@@ -74,16 +73,11 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte 
 	return appendSegment(b, &entry, rendition, url.PathEscape(rendition))
 }
 
-// awaitEnough returns the first page on which Chromium can start, or the last before the channel stops.
-func (h *Handler) awaitEnough(ctx context.Context, channel string, p *page) *page {
-	ctx, cancel := context.WithTimeout(ctx, blockLimit)
-	defer cancel()
-	for len(p.view.Entries) < chromiumNeeds && !p.view.Ended {
-		view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, new(p.view.Next()))
-		if err != nil {
-			break
-		}
-		p = h.pages.of(channel, view)
+// awaitMore returns a page that lists more than p, or p once the channel has ended or is late.
+func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page {
+	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, new(p.view.Next()))
+	if err != nil {
+		return p
 	}
-	return p
+	return h.pages.of(channel, view)
 }

@@ -15,7 +15,7 @@ var asChromium = []string{"Accept-Encoding", "gzip, identity;q=1, *;q=0"}
 
 func TestChromiumGetsTheSameHistoryWithoutDates(t *testing.T) {
 	o := newOrigin()
-	o.show(playlist.View{Entries: o.entries(0, 3)})
+	o.show(playlist.View{Entries: o.entries(0, 3), Ended: true})
 	index := o.get("index.m3u8", asChromium...)
 	require.Equal(t, "Accept-Encoding", index.Header().Get("Vary"))
 	require.Contains(t, index.Body.String(), "\n720p.chromium.m3u8\n")
@@ -30,27 +30,30 @@ func TestChromiumGetsTheSameHistoryWithoutDates(t *testing.T) {
 	require.Equal(t, regexp.MustCompile("#EXT-X-PROGRAM-DATE-TIME.*\n").ReplaceAllString(dated, ""), o.get("720p.chromium.m3u8").Body.String())
 }
 
-func TestOnlyChromiumWaitsForThreeSegments(t *testing.T) {
+func TestOnlyChromiumWaitsForTheNextSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 3)
-		answeredAfter := func(want time.Duration, header ...string) {
+		answeredAfter := func(want time.Duration, file string) string {
 			t.Helper()
 			start := time.Now()
-			require.Equal(t, 200, o.get("index.m3u8", header...).Code)
-			require.Equal(t, want, time.Since(start))
+			w := o.get(file)
+			require.Equal(t, []any{200, want}, []any{w.Code, time.Since(start)}, file)
+			return w.Body.String()
 		}
 		o.show(playlist.View{Entries: entries[:1]})
-		answeredAfter(0)
-		answeredAfter(lateAfter, asChromium...)
-		answeredAfter(0, asChromium...) // The channel has stopped.
+		time.AfterFunc(2*time.Second, func() { o.show(playlist.View{Entries: entries[:2]}) })
+		time.AfterFunc(4*time.Second, func() { o.show(playlist.View{Entries: entries}) })
+		answeredAfter(0, "index.m3u8")
+		answeredAfter(0, "720p.m3u8")
+		answeredAfter(2*time.Second, "index.chromium.m3u8")
+		require.Contains(t, answeredAfter(2*time.Second, "720p.chromium.m3u8"), segmentPath(2, "720p"))
+		answeredAfter(0, "index.chromium.m3u8")
 
-		o.show(playlist.View{Entries: entries[:2]})
-		time.AfterFunc(2*time.Second, func() { o.show(playlist.View{Entries: entries}) })
-		answeredAfter(2*time.Second, asChromium...)
-
-		o.show(playlist.View{First: 2, Entries: entries[2:], Ended: true})
-		answeredAfter(0, asChromium...)
+		answeredAfter(lateAfter, "720p.chromium.m3u8")
+		answeredAfter(0, "720p.chromium.m3u8") // The channel has stopped.
+		o.show(playlist.View{Entries: entries, Ended: true})
+		answeredAfter(0, "720p.chromium.m3u8")
 	})
 }
 
@@ -59,7 +62,7 @@ func TestChromiumGetsAnotherRenditionOrADiscontinuityForAGap(t *testing.T) {
 	entries := o.entries(0, 3)
 	entries[1].Renditions = entries[1].Renditions[1:]
 	entries[2].Listing = playlist.Listing{}
-	o.show(playlist.View{Entries: entries})
+	o.show(playlist.View{Entries: entries, Ended: true})
 	require.Contains(t, o.get("720p.chromium.m3u8").Body.String(),
 		segmentPath(0, "720p")+"\n#EXTINF:2.000,\n"+segmentPath(1, "240p")+"\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n")
 }

@@ -139,8 +139,8 @@ func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, chan
 	if err != nil {
 		return err
 	}
-	if form == chromium {
-		p = h.awaitEnough(r.Context(), channel, p)
+	if form == chromium && len(p.view.Entries) == 1 {
+		p = h.awaitMore(r.Context(), channel, p) // Its first request for a rendition then brings the third.
 	}
 	text := p.multivariant[form]()
 	if text == nil {
@@ -158,7 +158,9 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	p := h.pages.last(channel)
 	current := wait == nil || p == nil || !p.mayWait(*wait) || p.rung(rendition) < 0
 	if wait == nil {
-		p, err = h.readThroughOutage(r.Context(), channel)
+		if p, err = h.readThroughOutage(r.Context(), channel); err == nil && form == chromium {
+			p = h.awaitMore(r.Context(), channel, p)
+		}
 	} else if current {
 		if p, err = h.read(r.Context(), channel, nil); errors.Is(err, errOffAir) {
 			pace.Sleep(r.Context(), briefLimit) // Its reader is ready to wait, and would ask again at once.
@@ -182,6 +184,8 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	kind := livePlaylist
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist
+	} else if form == chromium {
+		kind = chromiumPlaylist
 	}
 	return h.sendPlaylist(w, r, channel, kind, p.media[form][rung]())
 }

@@ -49,7 +49,9 @@ var (
 	livePlaylist = newResource("playlist", "application/vnd.apple.mpegurl", "public, max-age=1")
 	// An answer to _HLS_msn=N stays right, for as long as the segments that it lists can be fetched.
 	awaitedPlaylist = newResource("blocking_playlist", "application/vnd.apple.mpegurl", "public, max-age=6")
-	segment         = newResource("segment", "video/mp2t", fmt.Sprintf("public, max-age=%.0f, immutable", segmentLife.Seconds()))
+	// A browser must not answer Chromium's reload with the copy that it has.
+	chromiumPlaylist = newResource("playlist", "application/vnd.apple.mpegurl", "public, max-age=0, s-maxage=1")
+	segment          = newResource("segment", "video/mp2t", fmt.Sprintf("public, max-age=%.0f, immutable", segmentLife.Seconds()))
 	// A proof's URL has no hash in it, so a network made anew at the same address must not meet old ones.
 	proofFile = newResource("proof", "application/octet-stream", "public, max-age=60")
 
