@@ -13,7 +13,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// These are the settings of web/player, and the defaults of hls.js that it keeps. A test holds them to its source.
+// The delay, the speed and the failover are those of web/player, and a test holds them to its source.
+// The start and the retries are those of hls.js, which are slower than that player's.
 const (
 	targetDuration = 2 * time.Second
 	// liveSync is how far behind the live edge it aims to play.

@@ -27,18 +27,21 @@ import (
 
 func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	var source string
-	for _, name := range []string{"main", "session", "loader", "gateways"} {
+	for _, name := range []string{"pace", "gateways"} {
 		text, err := os.ReadFile("../../../web/player/" + name + ".js")
 		require.NoError(t, err)
 		source += string(text)
 	}
 	for _, want := range []string{
-		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`path.split("?")[0], { silenceMs: %d })`, recheckSilence.Milliseconds()),
-		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()), fmt.Sprintf("heldReloads = %d;", heldReloads),
-		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
-		fmt.Sprintf("initialLiveManifestSize: start.resumed ? 1 : %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
-		fmt.Sprintf("const liveDelay = %v;", liveSync.Seconds()), "liveSyncDuration: liveDelay,",
-		fmt.Sprintf("liveSyncOnStallIncrease: %v,", stallIncrease.Seconds()), fmt.Sprintf("const calmMs = %v_000;", calmAfter.Seconds()),
+		fmt.Sprintf("const heldSilenceMs = %d;", requestSilence.Milliseconds()),
+		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()),
+		fmt.Sprintf("const maxAttempts = %d;", maxAttempts),
+		fmt.Sprintf("faster: %v }", catchUpRate),
+		fmt.Sprintf("const usualInterval = %v;", targetDuration.Seconds()),
+		fmt.Sprintf("const margin = %v;", (liveSync - targetDuration).Seconds()),
+		fmt.Sprintf("recent(this.#added) + %v, mostAdded", stallIncrease.Seconds()),
+		fmt.Sprintf("const mostAdded = %v;", targetDuration.Seconds()),
+		fmt.Sprintf("const memoryMs = %v_000;", calmAfter.Seconds()),
 	} {
 		require.True(t, strings.Contains(source, want), "web/player no longer has %q: change the lab's player with it", want)
 	}
