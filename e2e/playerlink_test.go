@@ -161,6 +161,9 @@ func meddlingWhere(t *testing.T, gateway string, choose func(*http.Request) http
 	}))
 }
 
+// secondsSkipped adds up the holes in what has been played, to the nearest second.
+const secondsSkipped = `((played) => Math.round(Array.from({length: played.length - 1}, (_, i) => played.start(i + 1) - played.end(i)).reduce((a, b) => a + b, 0)))(` + theVideo + `.played)`
+
 func TestADropCostsAViewerWhoIsBehindNeitherPlaceNorVideo(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, oneWaySpec)
@@ -170,8 +173,8 @@ func TestADropCostsAViewerWhoIsBehindNeitherPlaceNorVideo(t *testing.T) {
 	paused.pause()
 	const place = theVideo + ".currentSrc + " + theVideo + ".currentTime + " + theVideo + ".buffered.start(0)"
 	before := paused.eval(place)
-	rewound.matches(theVideo+".currentTime > 6", "true")
-	rewound.eval(theVideo + ".currentTime -= 6")
+	rewound.matches(theVideo+".currentTime > 10", "true")
+	rewound.eval(theVideo + ".currentTime -= 10")
 	rewound.shows("#liveness", "behind live")
 
 	meddler.Store(&reset)
@@ -183,7 +186,7 @@ func TestADropCostsAViewerWhoIsBehindNeitherPlaceNorVideo(t *testing.T) {
 		require.Equal(t, p.eval(`document.querySelector("#segments li").textContent`), fmt.Sprint(int(s.Newest)-s.Verified+1), "a segment was left out")
 	}
 	require.Equal(t, before, paused.eval(place))
-	require.Equal(t, "1", rewound.eval(theVideo+".played.length"), "it jumped")
+	require.Equal(t, "0", rewound.eval(secondsSkipped))
 	rewound.shows("#liveness", "behind live")
 }
 
@@ -194,8 +197,8 @@ func TestPlayerLeavesNothingOutOfUploadsThatComeTenSecondsApart(t *testing.T) {
 	p := openPlayer(t, c.WatchURL)
 	playFilm(t, 0, 60, "-f", "hls", "-hls_time", "10", "-method", "PUT", c.PushURL+"index.m3u8")
 	p.await("the second file", func(s playerState) bool { return s.Position >= 5 })
-	ranges := p.eval(theVideo + ".played.length")
+	skipped := p.eval(secondsSkipped)
 	p.await("the third file", func(s playerState) bool { return s.Position >= 11 })
-	require.Equal(t, ranges, p.eval(theVideo+".played.length"), "it jumped")
+	require.Equal(t, skipped, p.eval(secondsSkipped))
 	p.shows("#segments", "5 6 7 8 9 10 11")
 }

@@ -2,7 +2,7 @@
 
 /** Seconds between two listings. An encoder that uploads long files has them further apart, up to the longest. */
 const usualInterval = 2;
-const longestInterval = 11;
+const longestInterval = 14;
 /** The seconds that cover a late segment or a failover. Each stall adds one, up to mostAdded. */
 const margin = 1.8;
 const mostAdded = 2;
