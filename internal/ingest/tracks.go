@@ -4,7 +4,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
+
+// tracksWait bounds the read of the playlist. A wrong answer stops players for good, so it outlasts a busy machine or an election.
+const tracksWait = 2 * time.Second
 
 // A TrackFinder is a Pipeline of one channel that is no Reader, and has another way to learn what tracksOnAir asks.
 type TrackFinder interface {
@@ -14,17 +20,24 @@ type TrackFinder interface {
 // tracksOnAir says which tracks the channel's viewers are playing, if its playlist is open.
 func (b *Broadcast) tracksOnAir() (video, audio bool) {
 	if finder, ok := b.server.Pipeline.(TrackFinder); ok {
-		return finder.TracksOnAir(b.ctx)
+		ctx, cancel := context.WithTimeout(b.ctx, tracksWait)
+		defer cancel()
+		return finder.TracksOnAir(ctx)
 	}
-	view := b.server.ReadPlaylist(b.ctx, b.channel, rivalCheck)
+	view := b.server.ReadPlaylist(b.ctx, b.channel, tracksWait)
 	if view == nil || view.Ended {
 		return false, false
 	}
-	for _, entry := range slices.Backward(view.Entries) {
+	return tracksOf(view.Entries)
+}
+
+// tracksOf returns the tracks of the segments since the last discontinuity. The very last may be too short to have both.
+func tracksOf(entries []playlist.Entry) (video, audio bool) {
+	for _, entry := range slices.Backward(entries) {
 		for _, r := range entry.Renditions {
 			video, audio = video || r.Width > 0, audio || strings.Contains(r.Codecs, "mp4a")
 		}
-		if !entry.Gap() {
+		if entry.Discontinuity && (video || audio) {
 			break
 		}
 	}

@@ -7,15 +7,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 )
 
 // TracksOnAir implements ingest.TrackFinder, by reading the channel's playlists as a viewer does. It finds none if they cannot be read in time.
 func (r remote) TracksOnAir(ctx context.Context) (video, audio bool) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
 	var index m3u8.Multivariant
 	var rendition m3u8.Media
 	if r.sender.readPlaylist(ctx, "index.m3u8", &index) != nil || r.sender.readPlaylist(ctx, index.Variants[0].URI, &rendition) != nil || rendition.Endlist {

@@ -29,6 +29,9 @@ Holding all video that close to its sound would be simpler, but would send worke
 
 **Fix.** A stream that seems to lack a track asks which ones the open playlist has. After 1.2 s without one, or 5 s if it was declared, it gets silence in stereo at 48 kHz, or one black picture that is then held. A stream with both tracks never asks.
 
+The first version went by the last segment alone, which can be too short to have sound, and gave up on the playlist after 250 ms. It missed the sound once on a busy machine, by one of the two.
+It now goes by all segments since the last discontinuity, and waits 2 s.
+
 **Cost.** The black picture is transcoded and paid for, for as long as the broadcast lasts.
 
 ## Tests

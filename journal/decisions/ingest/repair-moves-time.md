@@ -46,6 +46,7 @@ Each cell is `0855db6f`, then the new stage. "Pictures out of sync" are over 100
 | Uploads with a jump | 0; 0 | 0; 0 | 170; 170 | 0; 0 | 0; 0 |
 | Uploads with a jump, and a pause or mute | 1; 1 | 1; 1 | 242; 250 | 0; 0 | 1; 1 |
 
+The one picture that both lose after a jump in a pause is in its segment. It and two other B-frames came too late, and are shown at one moment.
 What a switch still loses is pictures before the new feed's first keyframe, which cannot be decoded. They are now named.
 Sound that used to be dropped is now played out of sync for a moment, so that column rose. Two streams of 5,200 stay out of sync too long, as two others did before.
 Twenty files of odd encoders gave the same segments, frames and picture times as before.

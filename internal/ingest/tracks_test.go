@@ -1,0 +1,28 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+func TestTheTracksOnAirAreThoseSinceTheLastDiscontinuity(t *testing.T) {
+	entry := func(codecs string, discontinuity bool) (e playlist.Entry) {
+		e.Discontinuity, e.Renditions = discontinuity, []playlist.Rendition{{Width: 640, Codecs: codecs}}
+		return e
+	}
+	const both, silent = "avc1.64001e,mp4a.40.2", "avc1.64001e"
+	for name, c := range map[string]struct {
+		entries []playlist.Entry
+		audio   bool
+	}{
+		"a last moment has no sound": {[]playlist.Entry{entry(both, false), entry(silent, false)}, true},
+		"gaps follow":                {[]playlist.Entry{entry(both, false), {Discontinuity: true}}, true},
+		"the sound was given up":     {[]playlist.Entry{entry(both, false), entry(silent, true)}, false},
+	} {
+		video, audio := tracksOf(c.entries)
+		require.Equal(t, []bool{true, c.audio}, []bool{video, audio}, name)
+	}
+}
