@@ -11,14 +11,25 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-// startWithSureWins starts a network whose books hold one segment each, so that every segment that is worked on wins a prize.
+// startWithSureWins starts a network whose books hold one segment each, so that every bookFiller that is worked on wins a prize.
 func startWithSureWins(t *testing.T) (*network, *heldEngine) {
 	rules := quickRules()
 	rules.BookJobs = 1
 	settings := map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}
 	return withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Rules: rules, Settings: settings}))
+}
+
+// bookFiller returns two seconds of 720p30, which is the source that a channel's first book is bought for.
+func bookFiller() (data []byte, frames uint32) {
+	times := make([]mpegts.Time, 60)
+	for i := range times {
+		times[i] = mpegts.Time(0).Add(int64(i) * 2000 * mpegts.TicksPerMs / int64(len(times)))
+	}
+	return filler.Fill(1, 1280, 720, times, 20<<10), uint32(len(times))
 }
 
 // prizesOf waits until the books that an account has now are settled for good, and returns those that were paid, by their charge.
@@ -52,7 +63,7 @@ func (n *network) accountNamed(name string) *tombolav1.Account {
 // loseToAnOutage has a segment made while the ledger is paused, which lasts until the segment is a gap.
 func (n *network) loseToAnOutage(engine *heldEngine, b *broadcaster) {
 	held, answer := engine.hold(b.channel), make(chan *segment)
-	go func() { answer <- b.push(b.next()) }()
+	go func() { answer <- b.push(b.cut(bookFiller())) }()
 	<-held.reached
 	for _, l := range n.Ledgers {
 		l.Pause()
