@@ -26,6 +26,8 @@ type account struct {
 	// deleted has those of the channels that are, in the order of their last changes.
 	channels, deleted []*pb.Channel
 	withdrawals       int
+	// awaitingCharge is the part of Paid that is neither charged nor refunded yet.
+	awaitingCharge uint64
 }
 
 func (a *account) scope() string { return accountScope + a.Name }

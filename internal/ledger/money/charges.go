@@ -65,6 +65,7 @@ func (s *state) mark(b *book, charge pb.Book_Charge) {
 	b.edit()
 	b.Charge = charge
 	if b.Payment != nil && !b.awaitsCharge() {
+		s.accounts[b.Account].awaitingCharge -= b.Prize
 		s.refile(b, b.Payment.Round+s.rules.ReceiptRounds)
 	}
 }

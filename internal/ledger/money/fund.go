@@ -126,7 +126,7 @@ func (s *state) approvedPart(a *account, b *book, w *worker) uint64 {
 	if rate, most := s.highestRate(w), uint64(limits.GetMaxRate()); rate > most {
 		part = scale(part, most, rate)
 	}
-	charged := a.Paid - a.Repaid - a.Owed - a.Denied - b.Prize
+	charged := a.Paid - a.Repaid - a.Owed - a.Denied - a.awaitingCharge
 	allowed := limits.GetAllowance() + scale(charged, uint64(limits.GetSharePercent()), 100)
 	part = min(part, allowed-min(allowed, a.ApprovedByLimits))
 	a.ApprovedByLimits += part

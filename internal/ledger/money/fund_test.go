@@ -1,6 +1,7 @@
 package money_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -240,6 +241,23 @@ func TestRefundsBeyondAShareOfTheChargesWaitForStaff(t *testing.T) {
 		w.awaitRefunds()
 	}
 	w.requireRefunds(1500, 1500, 1500)
+}
+
+func TestAPrizeThatAwaitsItsChargeRaisesNoLimit(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, fundRules())
+		w.fill(funds)
+		w.limit(&pb.FundLimits{Allowance: new(uint64(500))})
+		w.win("acme", 1000)
+		w.win("acme", 10_000)
+		if restarts {
+			var snapshot bytes.Buffer
+			require.NoError(t, w.m.Freeze()(&snapshot))
+			require.NoError(t, w.m.Restore(snapshot.Bytes()))
+		}
+		w.awaitRefunds()
+		w.requireRefunds(500, 10_500, 10_500)
+	}
 }
 
 func TestTheFundGetsTheShareOfABondForAPrizeThatItRefunds(t *testing.T) {

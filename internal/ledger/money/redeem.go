@@ -86,6 +86,7 @@ func (s *state) award(b *book, w *worker, offset uint64) {
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
 	if b.awaitsCharge() {
+		s.accounts[b.Account].awaitingCharge += b.Prize
 		s.refile(b, s.round+ChargeRounds(s.rules))
 	}
 	o := s.operators[w.Operator]

@@ -180,6 +180,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 			s.file(b, due.Round)
 			if b.Payment != nil {
 				s.workers[proof.Key(b.Payment.Worker)].paidBy[b.payer()] += b.Prize
+				if b.awaitsCharge() {
+					s.accounts[b.Account].awaitingCharge += b.Prize
+				}
 			}
 		}
 	}
