@@ -51,7 +51,11 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error,
 		// Only the answer may have been lost.
 		unlisted := p.chargeForGap(t, err, abandoned)
 		p.onceShown(t, func(view *playlist.View) {
-			if shown := t.entryIn(view); shown != nil && slices.Contains(t.offered, shown.Proof) {
+			shown := t.entryIn(view)
+			if shown != nil {
+				p.tellFleet(t, shown)
+			}
+			if shown != nil && slices.Contains(t.offered, shown.Proof) {
 				p.billListed(t, shown)
 			} else {
 				p.Fleet.Bill(&t.Segment, nil, unlisted)

@@ -19,11 +19,7 @@ const decidedElsewhere = "it did not reach a gateway that could list it within 6
 // conclude tells all who follow a segment of its decision.
 func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []rendition, abandoned bool) ingest.Result {
 	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.Cut), 0
-	if r.Gap {
-		p.Fleet.Unlisted(&t.Segment)
-	} else {
-		p.Fleet.Listed(&t.Segment)
-	}
+	p.tellFleet(t, entry)
 	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {
 		r.Cause = p.cause(t, r.Gap, abandoned)
 	} else {
@@ -40,6 +36,15 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 		Awake: p.Awake(), Attempts: t.Attempts, Times: t.times,
 	})
 	return r
+}
+
+// tellFleet passes a decision on. Until then, no worker is asked for a result that was on its way when its link ended.
+func (p *Pipeline) tellFleet(t *transcoding, entry *playlist.Entry) {
+	if entry.Gap() {
+		p.Fleet.Unlisted(&t.Segment)
+	} else {
+		p.Fleet.Listed(&t.Segment)
+	}
 }
 
 // cause says why a segment is a gap in all of its renditions or in some, in words for its broadcaster.

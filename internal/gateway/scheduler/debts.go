@@ -35,6 +35,16 @@ func (s *Scheduler) owe(t *task, needs int) {
 	}
 }
 
+// countAsInTime is for a late result that has turned out to be no copy. Its debt waits for no others, or else its worker gets back those that paid for it.
+func (s *Scheduler) countAsInTime(t *task) {
+	t.worker.onTime++
+	if i := slices.IndexFunc(s.debts, func(d debt) bool { return d.worker == t.worker && d.task == t.id && d.needs > 0 }); i >= 0 {
+		s.debts[i].needs = 0
+	} else {
+		t.worker.onTime += onTimePerLate
+	}
+}
+
 // coverDebts has money set aside for each result that is earned or may yet be handed in, since its account could run dry meanwhile.
 // A ticket whose link has ended is made void only then.
 func (s *Scheduler) coverDebts() {

@@ -98,9 +98,13 @@ func (s *Scheduler) takeFlawed(t *task) {
 
 func (s *Scheduler) takeLate(t *task) {
 	t.state = late
+	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.gap
+	if mayBeCopy {
+		t.seg.possibleCopies = append(t.seg.possibleCopies, t)
+	}
 	switch w := t.worker; {
-	case !t.fetchable || t.output.Offset < t.fetchableAt:
-		w.onTime++ // It cannot be a copy.
+	case !mayBeCopy:
+		w.onTime++
 	case w.onTime >= onTimePerLate:
 		w.onTime -= onTimePerLate
 	default:

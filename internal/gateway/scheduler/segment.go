@@ -89,8 +89,11 @@ type Segment struct {
 	attempts, history []*attempt
 	// cancelled holds the tasks whose result may yet cross their cancel.
 	cancelled []*task
-	channel   *channel
-	pace      *pace
+	// possibleCopies holds the tasks whose results came once its listing may have been public.
+	possibleCopies []*task
+
+	channel *channel
+	pace    *pace
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
@@ -188,10 +191,12 @@ func (s *Scheduler) Listed(seg *Segment) {
 	seg.markFetchable()
 }
 
-// Unlisted says that the segment has become a gap.
+// Unlisted says that the segment has become a gap. Nobody could fetch it, so all of its results are earned, whenever they come.
 func (s *Scheduler) Unlisted(seg *Segment) {
-	seg.gap = true
-	seg.markUnfetchable()
+	for _, t := range seg.possibleCopies {
+		s.countAsInTime(t)
+	}
+	seg.gap, seg.possibleCopies = true, nil
 }
 
 func (seg *Segment) markUnfetchable() {
