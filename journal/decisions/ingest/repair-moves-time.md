@@ -94,7 +94,7 @@ Drops are kept apart from troubles, since a channel that sends SCTE-35 is not de
 
 ## Wrong guesses
 
-- The plan was to believe a file's last stamp. That makes one stray timestamp at the end of an upload cost a discontinuity, and strays are commoner than a pause before the very last picture. It is believed only for slides.
+- The first idea was to believe a file's last stamp. That makes one stray timestamp at the end of an upload cost a discontinuity, and strays are commoner than a pause before the very last picture. It is believed only for slides.
 - The stage is no smaller than what it replaced: 1,000 lines for 836. Finding strays and following B-frames were most of it, and stay.
 
 ## Tests

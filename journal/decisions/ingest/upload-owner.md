@@ -25,7 +25,7 @@ The old attribution is in the `old_*.go` files of `internal/ledger/playlist`. It
 
 ## Four rules were too few
 
-The plan had four verdicts: next, repeat, too late, and a new sender. Random stories of senders that restart, compete and are replaced were the judge.
+The first design had four verdicts: next, repeat, too late, and a new sender. Random stories of senders that restart, compete and are replaced were the judge.
 
 | Rules | Stories with a wrong outcome |
 |---|---|
@@ -34,7 +34,7 @@ The plan had four verdicts: next, repeat, too late, and a new sender. Random sto
 | With that memory trusted too far | 165 of 1,000 |
 | A sender's own habits decide doubtful files | 0 of 1,000 |
 
-Two parts of the plan were dropped. Refusing all uploads for 12 s after `channel end` locks out an encoder that restarts. Forgetting past senders lets a replaced one, or a second variant, take the channel back at each pause.
+Two parts of that design were dropped. Refusing all uploads for 12 s after `channel end` locks out an encoder that restarts. Forgetting past senders lets a replaced one, or a second variant, take the channel back at each pause.
 
 ## What the simulation found
 

@@ -1,5 +1,7 @@
 # A suite that passes every time
 
+Replaced in part by [own-cores](own-cores.md).
+
 Code: `Makefile`, and `TestMain` in `e2e` and `e2e/lab`.
 
 ## The problem
