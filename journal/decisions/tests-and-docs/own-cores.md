@@ -32,4 +32,4 @@ A table gives each test's cores and seconds. It only orders and splits the work:
 ## What limits it
 
 Cores are reserved, not used: the table adds up to about 13,000 core-seconds, or 410 s on 32 cores, and compiling takes another 50.
-The longest job, at 210 to 230 s, sends 34 kinds of input in turn, and can be split by rows once it matters.
+One job sent 34 kinds of input in turn. It took 210 s, and 589 when its three cores were crowded, so each input now has a row.
