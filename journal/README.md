@@ -188,11 +188,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Fault tests on real processes](decisions/tests-and-docs/fault-tests.md)
 - [A manual sorted by task, and a journal sorted by area](decisions/tests-and-docs/manual-by-task.md)
 - [What the manual leaves out](decisions/tests-and-docs/manual.md)
+- [Each timed test gets cores of its own](decisions/tests-and-docs/own-cores.md)
 - [What a panic does](decisions/tests-and-docs/panics.md)
 - [A second reading, and a check from outside](decisions/tests-and-docs/second-reading.md)
 - [Unit tests that no slow machine can fail, and a shorter suite](decisions/tests-and-docs/simulated-clocks.md)
 - [The code against its standards and libraries](decisions/tests-and-docs/spec-review.md)
-- [A suite that passes every time](decisions/tests-and-docs/test-suite.md)
+- [A suite that passes every time](decisions/tests-and-docs/test-suite.md) *(replaced in part)*
 - [The field's own words](decisions/tests-and-docs/words.md)
 
 ### Transcoding
@@ -359,13 +360,16 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
+- [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
 - [A worker raised its rate in mid-job, and was paid twenty times the cap](bugs/payments/rate-raised-in-mid-job.md)
 - [A result that was handed in late could be paid twice](bugs/payments/recalled-result-paid-twice.md)
 - [An account with uneven frames was refused with 40% of its deposit unspent](bugs/payments/refused-with-third-unspent.md)
 - [The reserve paid for new segments](bugs/payments/reserve-pays-for-segments.md)
+- [A result for a gap went unpaid when the ledger was slow](bugs/payments/result-for-a-gap.md)
 - [Two kinds of result were never handed in on the next link](bugs/payments/result-not-handed-in.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
+- [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
 - [A gateway that stopped cleanly left a vanished worker's tickets standing](bugs/payments/stop-leaves-tickets.md)
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
