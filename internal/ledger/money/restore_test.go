@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -328,10 +329,17 @@ func TestARestoreIsNotTakenForUndoneThoughTheLostLedgersClockWasAhead(t *testing
 			s.load(backup)
 			s.release()
 			s.fund(700, 0)
-			all := slices.Concat(old, s.folders)
+			confirmed := func() string {
+				all := s.inspect()
+				return prototext.Format(&pb.InspectResponse{
+					Accounts: all.Accounts, Operators: all.Operators, Workers: all.Workers, Channels: all.Channels, Funded: all.Funded,
+				})
+			}
+			want, all := confirmed(), slices.Concat(old, s.folders)
 			require.Len(t, s.stopped("forks", all...), 2, "no date chooses")
 			require.Len(t, s.restore(s.hash(), all...).EnterAgain, 1, "the channel")
 			require.EqualValues(t, 3_000_700, s.account("acme").Deposit, "the restore passed over what the restored ledger had confirmed")
+			require.Equal(t, want, confirmed())
 			require.Empty(t, s.restore("", all...).EnterAgain, "staff are asked once")
 		})
 	}

@@ -13,10 +13,17 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Commit 0855db6f played seeds of work, restores and redos. The file is a row of records, each with its kind and length:
-// a snapshot to go on from, an entry, or the start of the hash of that build's snapshot after the entry.
+// Commit 0855db6f played seeds of work, restores and redos, and then the stories of its tests of redo, with redos of each kind of change.
 func TestReleasedRestoresAndRedosReplayToTheReleasedBytes(t *testing.T) {
-	file, err := os.Open("testdata/released-0855db6f-redos.gz")
+	for _, name := range []string{"redos", "redo-stories"} {
+		t.Run(name, func(t *testing.T) { requireReplay(t, "testdata/released-0855db6f-"+name+".gz") })
+	}
+}
+
+// requireReplay takes a row of records, each with its kind and length:
+// a snapshot to go on from, an entry, or the start of the hash of that build's snapshot after the entry.
+func requireReplay(t *testing.T, path string) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	unzipped, err := gzip.NewReader(file)
