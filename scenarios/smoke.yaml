@@ -28,3 +28,4 @@ targets:
   allowances.bought_elsewhere.cases: {max: 0}
   allowances.closed_after_fault.cases: {max: 0}
   allowances.work_in_transit.cases: {max: 0}
+  allowances.charge_lost.cases: {max: 0}

@@ -147,3 +147,21 @@ func TestLastingTroubleCostsAnAccountNoGapAndHoldsNoChannelBack(t *testing.T) {
 		require.Equal(t, len(after), listedWhole(after))
 	})
 }
+
+func TestChannelsAreBackAsSoonAsAnOutageEnds(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 100)
+	l := withLedger(w)
+	l.each = time.Hour
+	w.offer(200, 8*time.Second, w.stream)
+	l.each = 0
+	all := w.load(200, 20*time.Second)
+	require.Equal(t, len(all), listedWhole(all))
+}
+
+func TestSlowListingsHoldNothingBack(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	w.listAfter(5 * time.Second)
+	requireComplete(t, w.load(40, time.Minute)...)
+}
