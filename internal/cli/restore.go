@@ -61,7 +61,7 @@ func (r stoppedResult) Print(w io.Writer) {
 		} else if end.Dismissed {
 			state = "left out before"
 		}
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", end.Hash, end.Entries, end.Time.Format(time.RFC3339), state, end.File)
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", end.Hash, end.Entries, timeOfEnd(end), state, end.File)
 	}
 	section(w, "Warnings", r.Warnings)
 }
@@ -73,7 +73,7 @@ type restoreResult struct {
 
 func (r restoreResult) Print(w io.Writer) {
 	fmt.Fprintf(w, "Wrote %s: the ledger as of %s, at hash %s. Entries replayed: %d. Left out: %d.\n",
-		r.File, r.End.Time.Format(time.RFC3339), r.End.Hash, r.Replayed, r.LeftOut)
+		r.File, timeOfEnd(r.End), r.End.Hash, r.Replayed, r.LeftOut)
 	section(w, "Warnings", r.Warnings)
 	section(w, "Carried over from what was left out", r.Carried)
 	section(w, "Waiting for their account or worker, or frozen until you enter its fundings again, or fund the prizes that were left out", r.Waiting)
@@ -84,6 +84,14 @@ func (r restoreResult) Print(w io.Writer) {
 		held = "Entries may be missing, so nothing can be broadcast or withdrawn"
 	}
 	fmt.Fprintf(w, "\nLoad it on every ledger node with `tombola ledger create --from-backup`.\n%s until you run `tombola ledger release`.\n", held)
+}
+
+// timeOfEnd allows for the oldest backups and change logs, which have no dates.
+func timeOfEnd(end restore.End) string {
+	if end.Time.IsZero() {
+		return "an unknown time"
+	}
+	return end.Time.Format(time.RFC3339)
 }
 
 // section leaves out one that has no lines.

@@ -26,6 +26,7 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 		return nil, errors.New("give either the archives, or one backup from an earlier release with that release's change logs")
 	}
 	l, delivered := f.oldBackups[0], deliveries{}
+	backup, _ := l.money.FreezeWithHead() // The redo begins a round, which takes today's date.
 	plan, err := l.planRedo(f.changeLogs, delivered.add)
 	if err != nil {
 		return nil, err
@@ -35,6 +36,9 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 		return nil, err
 	}
 	end := endOf(plan, f.changeLogs)
+	if ms := backup.Moment.UnixMs; len(plan.Changes) == 0 && ms != 0 {
+		end.Time = time.UnixMilli(ms).UTC().Truncate(time.Second)
+	}
 	if troubled := len(warnings)+len(plan.LeftOut) > 0; (troubled || r.To != "") && !strings.EqualFold(r.To, end.Hash) {
 		cause := fmt.Sprintf("the change logs have %d problems, and %d changes of another history", len(warnings), len(plan.LeftOut))
 		return nil, &Stopped{cause, []End{end}, warnings}
