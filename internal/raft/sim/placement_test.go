@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (h *host) stall(d time.Duration) {
@@ -183,5 +184,27 @@ func TestScriptALeaderThatIsShortOfCPUSpreadsItsGroups(t *testing.T) {
 		require(hosts[1].status[1].Leading, "the first node had to be full again")
 		write(1000, 70*time.Second, 20, 20, 10)
 		require(hosts[0].leadsAll(), "it did not go back, though one node could do it all")
+	})
+}
+
+// A handover makes every gateway send its open commands again, which a full node can least afford.
+func TestScriptGroupsAreNotHandedBackWhileBothNodesAreFull(t *testing.T) {
+	if knownbug.Fails(t, "the groups moved between full nodes") {
+		return
+	}
+	script(t, 3, func(w *world, hosts []*host) {
+		setBusy := func(percent int) {
+			for _, h := range hosts {
+				h.do(func(c *core.Core) { c.SetBusy(percent) })
+			}
+		}
+		setBusy(95)
+		hosts[0].stall(2 * time.Second)
+		require(hosts[1].leadsAll(), "the second member has not taken over from the starved one")
+		term := hosts[1].status[1].Term
+		w.runFor(10 * time.Second)
+		require(hosts[1].leadsAll() && hosts[1].status[1].Term == term, "the groups moved between full nodes")
+		setBusy(20)
+		w.await("the groups' return", hosts[0].leadsAll)
 	})
 }
