@@ -11,14 +11,13 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 // startHeldUpload gives the first gateway's workers all of an upload, and so they earn their pay. send sends it again, and returns the status, as answer does for the first time.
 func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.Node) int, answer chan int) {
 	n, engine := startWithSureWins(t)
 	path := "/live/" + n.addAccount("retried", plenty).StreamKey("retried") + "/0.ts"
-	piece, _ := filler.Source(1, 0, 20<<10, 2000)
+	piece, _ := bookFiller()
 	held, send = engine.hold("retried"), func(g *cluster.Node) int {
 		response, err := http.Post(g.URL()+path, "video/mp2t", bytes.NewReader(piece))
 		if err != nil {
@@ -64,10 +63,11 @@ func TestUploadIsChargedOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testi
 	first.Resume()
 
 	prizes, state := n.prizesOf("retried"), n.inspect()
-	// So small a source does not fill its book, so its tickets may not win.
+	// The ledger hears only of winners, and the gateways count the losers too.
 	uncharged := n.metric(first, `billed_total{charge="flagged"}`) + n.metric(first, `billed_total{charge="refunded"}`)
-	require.GreaterOrEqual(t, uncharged, 187, "the first gateway's workers are paid for all four renditions")
-	require.Equal(t, status == http.StatusOK, len(prizes[tombolav1.Book_CHARGE_CHARGED]) > 0)
+	require.GreaterOrEqual(t, uncharged, 498, "the first gateway's workers are paid for all four renditions")
+	require.Zero(t, n.metric(first, `billed_total{charge="charged"}`), "the gateway that did not list it charged it too")
+	require.Equal(t, status == http.StatusOK, n.metric(second, `billed_total{charge="charged"}`) > 0)
 	lister := state.Gateways[slices.IndexFunc(state.Gateways, func(g *tombolav1.Gateway) bool { return g.Name == second.Name })]
 	left := uint64(plenty)
 	for _, b := range prizes[tombolav1.Book_CHARGE_CHARGED] {
