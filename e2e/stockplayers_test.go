@@ -76,9 +76,10 @@ func awaitSegments(t *testing.T, c channel, count int) {
 	awaitPlaylist(t, c.PlaylistURL, "240p", fmt.Sprint(count, " segments"), func(m *m3u8.Media) bool { return m.MediaSequence+len(m.Segments) >= count })
 }
 
-// dropAfter kills an encoder so long after a segment has been listed. It leaves a short segment, and an open playlist.
-func dropAfter(t *testing.T, c channel, encoder *cluster.Process, segments int, more time.Duration) {
-	awaitSegments(t, c, segments)
+// dropAfter kills an encoder so long after the next segment is listed. It leaves a short segment, and an open playlist.
+func dropAfter(t *testing.T, c channel, encoder *cluster.Process, more time.Duration) {
+	listed := awaitPlaylist(t, c.PlaylistURL, "240p", "a playlist", func(*m3u8.Media) bool { return true })
+	awaitSegments(t, c, listed.MediaSequence+len(listed.Segments)+1)
 	time.Sleep(more)
 	encoder.Kill()
 }
@@ -96,7 +97,8 @@ func TestStockPlayersOutlastOrdinaryTrouble(t *testing.T) {
 		encoder := playFilm(t, 0, 30, "-f", "flv", c.RTMPURL)
 		awaitSegments(t, c, 1)
 		players.watch(c)
-		dropAfter(t, c, encoder, 6, 300*time.Millisecond)
+		players.reach(5)
+		dropAfter(t, c, encoder, 300*time.Millisecond)
 		time.Sleep(4 * time.Second)
 		playFilm(t, 30, 40, "-f", "flv", c.RTMPURL)
 		shown := players.reach(40)["shaka"].Shown
@@ -107,7 +109,8 @@ func TestStockPlayersOutlastOrdinaryTrouble(t *testing.T) {
 		encoder := playFilm(t, 0, 30, "-f", "flv", c.RTMPURL)
 		awaitSegments(t, c, 3)
 		players.watch(c)
-		dropAfter(t, c, encoder, 4, 1500*time.Millisecond)
+		players.reach(5)
+		dropAfter(t, c, encoder, 1500*time.Millisecond)
 		time.Sleep(25 * time.Second)
 		playFilm(t, 30, 40, "-f", "flv", c.RTMPURL)
 		players.reach(34)
@@ -129,11 +132,12 @@ func TestStockPlayersCrossAGap(t *testing.T) {
 	awaitSegments(t, c, 3)
 	players.watch(c)
 	players.reach(1)
-	for _, w := range n.Workers {
+	makers := slices.Concat(n.Workers, n.Referees) // A referee would make some renditions, and leave no gap in those.
+	for _, w := range makers {
 		w.Pause()
 	}
 	lost := awaitPlaylist(t, c.PlaylistURL, "240p", "a gap", func(m *m3u8.Media) bool { return m.Segments[len(m.Segments)-1].Gap })
-	for _, w := range n.Workers {
+	for _, w := range makers {
 		w.Resume()
 	}
 	players.reach(2*(lost.MediaSequence+len(lost.Segments)) + 6)

@@ -34,6 +34,8 @@ const (
 	chromiumSuffix = ".chromium"
 	// lateAfter is how long a channel may list nothing before Chromium is given what there is.
 	lateAfter = 5 * time.Second
+	// burstLasts covers each viewer's first reload after a burst of segments.
+	burstLasts = 3 * time.Second
 )
 
 var formHeader = []string{"Accept-Encoding"}
@@ -75,6 +77,9 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte 
 
 // awaitMore returns a page that lists more than p, or p once the channel has ended or is late.
 func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page {
+	if time.Since(p.burstAt) < burstLasts && len(p.view.Entries) >= playlist.MinEntries {
+		return p // It has enough to fetch, and fails if a reload brings more than three segments.
+	}
 	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, new(p.view.Next()))
 	if err != nil {
 		return p

@@ -66,3 +66,17 @@ func TestChromiumGetsAnotherRenditionOrADiscontinuityForAGap(t *testing.T) {
 	require.Contains(t, o.get("720p.chromium.m3u8").Body.String(),
 		segmentPath(0, "720p")+"\n#EXTINF:2.000,\n"+segmentPath(1, "240p")+"\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n")
 }
+
+func TestChromiumDoesNotWaitAfterABurstOfSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		entries := o.entries(0, 6)
+		o.show(playlist.View{Entries: entries[:3]})
+		o.get("720p.m3u8")
+		time.Sleep(6 * time.Second)
+		o.show(playlist.View{Entries: entries})
+		start := time.Now()
+		require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)
+		require.Zero(t, time.Since(start))
+	})
+}

@@ -17,7 +17,9 @@ const generationAge = 15 * time.Second
 type page struct {
 	view *playlist.View
 	// since is when this gateway first saw its last position.
-	since        time.Time
+	since time.Time
+	// burstAt is when it last saw positions come together, as they do behind one that was late.
+	burstAt      time.Time
 	multivariant [forms]func() []byte
 	media        [forms][]func() []byte
 }
@@ -31,6 +33,18 @@ func newPage(view *playlist.View) *page {
 		}
 	}
 	return p
+}
+
+// follow takes over what the channel's last page knew of its pace.
+func (p *page) follow(last *page) {
+	next, lastNext := p.view.Next(), last.view.Next()
+	p.burstAt = last.burstAt
+	if next > lastNext+1 || next > lastNext && time.Since(last.since) < targetSeconds*time.Second/2 {
+		p.burstAt = p.since
+	}
+	if next == lastNext && p.view.Ended == last.view.Ended {
+		p.since = last.since
+	}
 }
 
 // rung returns the rendition's index in the ladder, or -1.
@@ -78,8 +92,8 @@ func (c *pages) of(channel string, view *playlist.View) *page {
 		c.young, c.old, c.born = map[string]*page{}, c.young, time.Now()
 	}
 	if last := p; last == nil || last.view != view {
-		if p = newPage(view); last != nil && last.view.Next() == view.Next() && last.view.Ended == view.Ended {
-			p.since = last.since
+		if p = newPage(view); last != nil {
+			p.follow(last)
 		}
 	}
 	c.young[channel] = p

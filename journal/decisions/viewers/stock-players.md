@@ -55,11 +55,13 @@ The added discontinuities are not counted once they leave, which the standard fo
 | The same with a strong tag | 2 of 2, by luck: Chromium sent the tag with every second request |
 | **Every request waits for the next segment** | 4 of 4 |
 
-The cost is at the start: the first playlist takes up to 2 s, and the first change of quality 2 s more. A cache keeps the answer for 1 s, so behind one a resume in that second can still fail.
+That had a cost which I missed. After a segment that was 4 s late, three came together, the wait added a fourth, and Chromium failed, in one run of three. So no request waits for 3 s after such a burst.
+The other cost is at the start: the first playlist takes up to 2 s, and the first change of quality 2 s more. A cache keeps the answer for 1 s, so behind one a resume in that second can still fail.
 
 **A wrong guess.** Chromium seemed to die at one reconnect in four. The test's page had let the browser pause a muted video, and read another player's picture in its place.
 
 It still fails if more than three segments appear between two reloads, since it skips to the last three and leaves itself a hole. That was seen once, after a stall of 7 s.
+It also failed once when the encoder dropped while it was starting, since no reload can then bring anything. The test now lets all players begin first.
 
 ## Outages of the ledger
 
