@@ -112,7 +112,7 @@ func (w withHeader) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.RoundTripper.RoundTrip(r)
 }
 
-// Older publishers say so on every resend of a segment whose first gateway has died. See journal/bought-twice-after-a-death.md.
+// Older publishers say so on every resend of a segment whose first gateway has died. See journal/bugs/payments/bought-twice-after-a-death.md.
 func TestWordOfABrokenConnectionTakesNoSegmentFromAGatewayThatWorksOnIt(t *testing.T) {
 	t.Parallel()
 	n, engine := startWithHeldEngine(t)

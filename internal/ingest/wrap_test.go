@@ -16,7 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-// See journal/wrapped-numbers-restart.md.
+// See journal/bugs/uploads/wrapped-numbers-restart.md.
 
 const wrapAt = 5
 

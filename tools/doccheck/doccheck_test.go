@@ -97,3 +97,14 @@ func TestNoRelativeLinkIsDead(t *testing.T) {
 		}
 	}
 }
+
+func TestPagesThatTheCodeNamesExist(t *testing.T) {
+	page := regexp.MustCompile(`\b(docs|journal)/[\w/-]+\.(md|patch)\b`)
+	for _, file := range files(t, ".go") {
+		source, err := fs.ReadFile(repo, file)
+		require.NoError(t, err)
+		for _, name := range page.FindAllString(string(source), -1) {
+			assert.True(t, exists(name), "%s names %s, which does not exist", file, name)
+		}
+	}
+}

@@ -16,7 +16,7 @@ const (
 	// waited for longer than behind, there are as many as leave each this crowded. More would starve each other, and the
 	// programs beside them. One such sample is the collector's doing, and threads for that cost a fifth more CPU.
 	behind, crowded = 10 * time.Millisecond, 0.28
-	// On two cores, each hand-over between goroutines wakes a thread. One saves 8 to 13%, and segments wait no longer. See journal/gateway-wakings.md.
+	// On two cores, each hand-over between goroutines wakes a thread. One saves 8 to 13%, and segments wait no longer. See journal/decisions/gateways/gateway-wakings.md.
 	fewest = 1
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy, with room for the collector's bursts.
 	comfortable, collector, settleFor = 0.6, 0.15, 3 * time.Second

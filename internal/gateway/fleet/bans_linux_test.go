@@ -46,7 +46,7 @@ func TestWhatIsOnItsWayToAWorkerThatMayBeBannedArrivesInTimeOrNever(t *testing.T
 	}
 }
 
-// Its machine has acknowledged the task, which no gateway can then take back. See journal/task-arrives-after-ban.md.
+// Its machine has acknowledged the task, which no gateway can then take back. See journal/bugs/checks/task-arrives-after-ban.md.
 func TestAWorkerThatIsPausedOverItsBanReadsOnlyWhatHadReachedItBefore(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -15,7 +15,7 @@ import (
 )
 
 // A worker can sign nothing before it has a trailer. So until then a segment's tickets can still be made void, and
-// a trailer is passed on only by a gateway that is sure of the position. See journal/bought-twice-after-a-pause.md.
+// a trailer is passed on only by a gateway that is sure of the position. See journal/bugs/payments/bought-twice-after-a-pause.md.
 
 const (
 	// A sender that is silent for senderSilence loses its workers, and its segment starts again once it is whole. One that is merely slow keeps them.

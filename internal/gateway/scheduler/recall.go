@@ -11,7 +11,7 @@ import (
 )
 
 // A result can be on its way when its link ends. Its tickets are made void once their price is set aside, since most such workers are dead.
-// But the worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
+// But the worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/bugs/payments/silent-worker-loses-pay.md.
 
 // Checking a result takes its source, so tasks are remembered only so long.
 const recallFor = work.RecallFor

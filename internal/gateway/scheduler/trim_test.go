@@ -91,7 +91,7 @@ func TestAWithholderThatStatesATinyCapacityIsHedgedInAFullFleet(t *testing.T) {
 	}
 }
 
-// The backlog of the loss takes longer than that to clear. See journal/hedges-fed-a-backlog.md.
+// The backlog of the loss takes longer than that to clear. See journal/bugs/scheduling/hedges-fed-a-backlog.md.
 func TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "segments waited too long") {

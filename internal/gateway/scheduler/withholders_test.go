@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// See journal/two-withholders-strand-a-job.md.
+// See journal/bugs/scheduling/two-withholders-strand-a-job.md.
 func TestAJobThatTwoWorkersWithholdGoesToAThirdThoughHedgesAreSpent(t *testing.T) {
 	t.Parallel()
 	w := warm(t, 20)

@@ -1,4 +1,4 @@
-// Package audit holds a run's record against the ten promises of docs/promises.md.
+// Package audit holds a run's record against the ten promises of docs/reference/promises.md.
 //
 // It is written from the promises, and shares only formats with the system. A rule is broken
 // only if no order of the recorded events that their times allow would keep it. A case that

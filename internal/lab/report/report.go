@@ -9,7 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
-// A Report leaves out the warm-up. docs/lab.md defines the main fields.
+// A Report leaves out the warm-up. docs/internals/lab.md defines the main fields.
 type Report struct {
 	Version  int    `json:"version"`
 	Scenario string `json:"scenario"`

@@ -19,7 +19,7 @@ const keptViolations = 5
 // trustedLateShare is the share of late packets above which a point measures the lab as much as the links.
 const trustedLateShare = 0.05
 
-// A Sweep has runs of one scenario at different loads. docs/lab.md defines each field.
+// A Sweep has runs of one scenario at different loads. docs/internals/lab.md defines each field.
 type Sweep struct {
 	Version  int    `json:"version"`
 	Scenario string `json:"scenario"`

@@ -128,7 +128,7 @@ type Workers struct {
 // A Strategy is how a worker behaves.
 type Strategy string
 
-// The strategies. docs/lab.md describes them.
+// The strategies. docs/internals/lab.md describes them.
 const (
 	Honest     Strategy = "honest"
 	Garbage    Strategy = "garbage"

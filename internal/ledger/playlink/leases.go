@@ -19,7 +19,7 @@ const (
 
 // leases lets one gateway at a time pay for a position. The group records who holds it, and any other's command to take it
 // waits here. It goes on when the position is decided, when the holder is gone, or when the holder says that it has let go.
-// There is no term, since a gateway that is only slow may have bought the segment. See journal/slow-or-gone.md.
+// There is no term, since a gateway that is only slow may have bought the segment. See journal/decisions/gateways/slow-or-gone.md.
 type leases struct {
 	holders holders
 	// submit proposes a command again.

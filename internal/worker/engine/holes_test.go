@@ -76,7 +76,7 @@ func requireOnlyHolesInDoubt(t *testing.T, filters string) {
 	}
 }
 
-// A referee convicts nobody on a source that is in doubt. See journal/sound-sources-convict-nobody.md.
+// A referee convicts nobody on a source that is in doubt. See journal/bugs/checks/sound-sources-convict-nobody.md.
 func TestASoundOpenGroupOfH264WithPixelsOfZeroIsNotInDoubt(t *testing.T) {
 	t.Parallel()
 	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x188:r=30,lutyuv=y=0:u=0:v=0 -frames 20 -threads 1 -pix_fmt yuv420p "+

@@ -9,7 +9,7 @@ import (
 )
 
 // A fresh encoder must divide a segment's bits between its keyframe and the rest before it has seen the rest.
-// The header's keyframe share tells it how. The constants here were fitted to footage: see journal/rate-control.md.
+// The header's keyframe share tells it how. The constants here were fitted to footage: see journal/decisions/transcoding/rate-control.md.
 const (
 	// bitrateFlags end inside x264's parameters.
 	bitrateFlags = `-b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -rc_init_occupancy %[3]d -x264-params `

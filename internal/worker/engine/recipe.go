@@ -39,7 +39,7 @@ const (
 	// Without fps, x264 takes its level and its first frame's budget from a rate that the source's headers may have wrong.
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
 		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
-	// searchParams take a third off x264's time, and win back most of the picture that this costs: see journal/cheaper-recipe.md.
+	// searchParams take a third off x264's time, and win back most of the picture that this costs: see journal/decisions/transcoding/cheaper-recipe.md.
 	searchParams = `weightp=0:me=dia:aq-mode=2:deadzone-intra=9:deadzone-inter=12:dct-decimate=0:`
 	// What a fixed camera shows stays, and so do the flaws in its flat parts.
 	handHeldParams, fixedParams = `aq-strength=0.4:`, `aq-strength=0.75:`
