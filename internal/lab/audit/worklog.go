@@ -38,8 +38,10 @@ type loggedTask struct {
 	at         record.Time
 	took       time.Duration
 	cancelled  bool
-	// answered says that it gave a right result. repaid marks the entry of results that stands for its new ticket.
-	answered, repaid bool
+	// answered says that it gave a right result, and debited that this was late and took all of its 20 at once.
+	answered, debited bool
+	// repays is set in an entry of results that stands for another task's new ticket.
+	repays *loggedTask
 }
 
 func newWorkLog() *workLog {
@@ -57,7 +59,7 @@ func (l *workLog) note(e record.Event) {
 		}
 	case *record.Repay:
 		if t := l.tasks[e.TaskKey]; t != nil && t.answered {
-			l.results = append(l.results, &loggedTask{connection: connection{t.connection.link, l.ended[t.connection.link]}, repaid: true})
+			l.results = append(l.results, &loggedTask{connection: connection{t.connection.link, l.ended[t.connection.link]}, repays: t})
 		}
 	case *record.Cancel:
 		if t := l.tasks[e.TaskKey]; t != nil {
@@ -83,8 +85,10 @@ func (a *audit) readLog(l *workLog) {
 	defer a.mu.Unlock()
 	credit := map[connection]int{}
 	for _, t := range l.results {
-		if t.repaid { // An earlier late result that had to wait has taken its 20.
-			credit[t.connection] = max(0, credit[t.connection]-onTimePerLate)
+		if t.repays != nil {
+			if !t.repays.debited { // It had to wait, and takes its 20 now.
+				credit[t.connection] = max(0, credit[t.connection]-onTimePerLate)
+			}
 			continue
 		}
 		if quickest, ok := a.quickest[t.rendition]; a.run.Workers[t.key.Worker].Honest() && (!ok || t.took < quickest) {
@@ -94,7 +98,7 @@ func (a *audit) readLog(l *workLog) {
 			credit[t.connection]++
 			continue
 		}
-		if credit[t.connection] >= onTimePerLate && !a.sampled() {
+		if t.debited = credit[t.connection] >= onTimePerLate; t.debited && !a.sampled() {
 			a.covered[t.key] = true
 		}
 		credit[t.connection] = max(0, credit[t.connection]-onTimePerLate)
