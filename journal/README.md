@@ -116,6 +116,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The baseline for streaming: whole segments](decisions/measurements/baseline-whole-segments.md)
 - [The baseline](decisions/measurements/baseline.md) *(replaced)*
 - [What the fixes since `21d8135` cost](decisions/measurements/cost-of-the-fixes.md)
+- [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
@@ -534,6 +535,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
+- [An upload that waits behind a late one is listed after its 6 s (open)](bugs/uploads/upload-behind-a-late-one.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
 - [An uploaded `EXT-X-ENDLIST` got 200 and ended nothing](bugs/uploads/upload-endlist-ignored.md)
 - [What became of an upload](bugs/uploads/upload-fates.md) *(replaced)*
