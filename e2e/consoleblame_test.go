@@ -14,6 +14,7 @@ import (
 func TestConsoleSeesIdleNodesFailWithOneChannelOnAir(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Gateways: 2, Workers: 4})
+	require.NoError(t, n.FillFund(bounded(t), plenty)) // An empty fund would be a trouble once the fault has wasted a prize.
 	n.broadcastClip(n.createChannel("newsroom"))
 	p := page{t, openBrowser(t, n.startConsole())}
 	p.shows("#tiles", "Live channels 1 .* Workers connected 4 ")
@@ -46,6 +47,7 @@ func TestConsoleSeesIdleNodesFailWithOneChannelOnAir(t *testing.T) {
 func TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Gateways: 3, Workers: 2})
+	require.NoError(t, n.FillFund(bounded(t), plenty)) // An empty fund would be a trouble once the fault has wasted a prize.
 	long := strings.Repeat("w", 64)
 	require.NoError(t, n.AddAccounts(bounded(t), &cluster.Account{Name: "fast", Deposit: 90_000_000}, &cluster.Account{Name: long, Deposit: 60_000_000}))
 	broadcast := func(name, account, picture string, gateway *cluster.Node) *cluster.Process {

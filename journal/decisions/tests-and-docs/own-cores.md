@@ -33,3 +33,12 @@ A table gives each test's cores and seconds. It only orders and splits the work:
 
 Cores are reserved, not used: the table adds up to about 13,000 core-seconds, or 410 s on 32 cores, and compiling takes another 50.
 One job sent 34 kinds of input in turn. It took 210 s, and 589 when its three cores were crowded, so each input now has a row.
+
+## Failures by chance that remained
+
+Three came from the lottery, once the fund made it matter who wins.
+
+| Test | Cause | Now |
+|---|---|---|
+| Two of the fund's | Their source filled 187 of a book of 498 | It fills the book |
+| `TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst`, once in six runs | A killed gateway's ticket won, so the empty fund owed it and rightly raised an alert | Its network has a filled fund, as the deployment guide's does |
