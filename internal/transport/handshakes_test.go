@@ -40,6 +40,7 @@ func TestACrowdOfHandshakesTakesHalfOfTheTimeAndHoldsUpNoOtherProtocol(t *testin
 		require.InDelta(t, cores*int(handshakeWait/cost/2), served.Load(), float64(cores))
 		require.Positive(t, refused.Load())
 		time.Sleep(cost)
+		synctest.Wait() // The last rest ends at this very instant.
 		require.Empty(t, turns["h2"])
 	})
 }
