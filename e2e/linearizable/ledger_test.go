@@ -178,7 +178,27 @@ func (w *world) play(t *testing.T) error {
 }
 
 func (w *world) check(c *customer) (porcupine.CheckResult, porcupine.LinearizationInfo) {
-	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, w.watcher.ops, w.judge.ops), 2*time.Minute)
+	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, narrowDraws(w.watcher.ops, c.ops), w.judge.ops), 2*time.Minute)
+}
+
+// narrowDraws starts each draw no sooner than the last call that found it, or an earlier one, still to come. Every valid order has that anyway.
+// Without it, the search tries a whole outage's draws too soon, and may not back out of them in time.
+func narrowDraws(draws, calls []porcupine.Operation) []porcupine.Operation {
+	draws = slices.Clone(draws)
+	var awaited [buyers]uint64
+	for _, call := range calls {
+		if op, ok := call.Input.(buy); ok && op.answer == sold {
+			awaited[op.buyer] = op.draw
+		}
+		if op, ok := call.Input.(redeem); ok && op.answer == early {
+			for i, d := range draws {
+				if d.Input.(draw).round >= awaited[op.buyer] {
+					draws[i].Call = min(max(d.Call, call.Call), d.Return)
+				}
+			}
+		}
+	}
+	return draws
 }
 
 // checkBooks finds every acknowledged win on the ledger, and all the money that was paid in.

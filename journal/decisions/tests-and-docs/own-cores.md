@@ -42,3 +42,8 @@ Three came from the lottery, once the fund made it matter who wins.
 |---|---|---|
 | Two of the fund's | Their source filled 187 of a book of 498 | It fills the book |
 | `TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst`, once in six runs | A killed gateway's ticket won, so the empty fund owed it and rightly raised an alert | Its network has a filled fund, as the deployment guide's does |
+
+Two more each failed once in eight runs, and were the tests' own faults.
+
+- The test of handshakes' turns looked at a queue at the simulated instant in which its last timer fired. It now waits for that timer.
+- `TestMoneyUnderFaults` ended with "Unknown": its search ran out of its two minutes. After an outage, 23 draws had one window of 5 s, and the search had placed them all before calls that were told "early". Each draw now starts no sooner than such a call. That only removes orders, so it is no less strict, and the same history is then found linearizable in 0.27 s.
