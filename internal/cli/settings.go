@@ -18,6 +18,7 @@ type Settings struct {
 	CheckPercent    *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
+	RecordingSettings
 	Limits
 }
 
@@ -38,6 +39,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		MaxPixels:       (*uint32)(s.MaxPixels),
 		MaxFrameRate:    s.MaxFrameRate,
 		MaxKbps:         s.MaxKbps,
+		Recording:       s.change().Record(),
 	}
 }
 
@@ -46,6 +48,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Checked", fmt.Sprintf("%d%% of jobs", r.CheckPercent),
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
+		"Recording", describeRecordingSettings(r.Recording),
 		"Priority", r.Priority,
 		"Most pixels", orNoCap(r.MaxPixels),
 		"Most frames a second", orNoCap(r.MaxFrameRate),

@@ -817,7 +817,9 @@ type Channel struct {
 	// Never stored. It is set for gateways, and in the reply to a request that sets the stream key.
 	SrtPassphrase string `protobuf:"bytes,12,opt,name=srt_passphrase,json=srtPassphrase,proto3" json:"srt_passphrase,omitempty"`
 	// A deleted channel is not forgotten before this round.
-	KeptUntil     uint64 `protobuf:"varint,13,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	KeptUntil uint64 `protobuf:"varint,13,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	// Tells it from the other channels that have had its name. It is 0 for one from before version 6.
+	CreationId    uint64 `protobuf:"fixed64,40,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *Channel) GetKeptUntil() uint64 {
 	return 0
 }
 
+func (x *Channel) GetCreationId() uint64 {
+	if x != nil {
+		return x.CreationId
+	}
+	return 0
+}
+
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1034,9 +1043,10 @@ type ChannelSettings struct {
 	// When capacity is short, channels of a lower priority step down first.
 	Priority *int32 `protobuf:"zigzag32,10,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Caps on the source: its width times its height, its frames a second, and the kbit/s of its video and sound together.
-	MaxPixels     *uint32 `protobuf:"varint,20,opt,name=max_pixels,json=maxPixels,proto3,oneof" json:"max_pixels,omitempty"`
-	MaxFrameRate  *uint32 `protobuf:"varint,21,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
-	MaxKbps       *uint32 `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
+	MaxPixels     *uint32            `protobuf:"varint,20,opt,name=max_pixels,json=maxPixels,proto3,oneof" json:"max_pixels,omitempty"`
+	MaxFrameRate  *uint32            `protobuf:"varint,21,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
+	MaxKbps       *uint32            `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
+	Recording     *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1128,13 @@ func (x *ChannelSettings) GetMaxKbps() uint32 {
 		return *x.MaxKbps
 	}
 	return 0
+}
+
+func (x *ChannelSettings) GetRecording() *RecordingSettings {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
 }
 
 type Operator struct {
@@ -2346,7 +2363,7 @@ var File_tombola_v1_records_proto protoreflect.FileDescriptor
 const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\x18tombola/v1/records.proto\x12\n" +
-	"tombola.v1\"\xe4\x02\n" +
+	"tombola.v1\x1a#tombola/v1/recording_settings.proto\"\xe4\x02\n" +
 	"\x05Rules\x12\x19\n" +
 	"\bround_ms\x18\x01 \x01(\rR\aroundMs\x12\x1b\n" +
 	"\tbook_jobs\x18\x02 \x01(\rR\bbookJobs\x12\x1f\n" +
@@ -2403,7 +2420,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xc5\x03\n" +
+	"\x0f_max_frame_rate\"\xe6\x03\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2421,7 +2438,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06limits\x18\v \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12%\n" +
 	"\x0esrt_passphrase\x18\f \x01(\tR\rsrtPassphrase\x12\x1d\n" +
 	"\n" +
-	"kept_until\x18\r \x01(\x04R\tkeptUntil\"\xa5\x01\n" +
+	"kept_until\x18\r \x01(\x04R\tkeptUntil\x12\x1f\n" +
+	"\vcreation_id\x18( \x01(\x06R\n" +
+	"creationId\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -2429,7 +2448,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\xa0\x03\n" +
+	"ladderSize\"\xdd\x03\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2439,7 +2458,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"max_pixels\x18\x14 \x01(\rH\x04R\tmaxPixels\x88\x01\x01\x12)\n" +
 	"\x0emax_frame_rate\x18\x15 \x01(\rH\x05R\fmaxFrameRate\x88\x01\x01\x12\x1e\n" +
-	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01B\x10\n" +
+	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01\x12;\n" +
+	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecordingB\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -2604,30 +2624,31 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tombola_v1_records_proto_goTypes = []any{
-	(Worker_Standing)(0),    // 0: tombola.v1.Worker.Standing
-	(Book_State)(0),         // 1: tombola.v1.Book.State
-	(Book_Charge)(0),        // 2: tombola.v1.Book.Charge
-	(Tally_Cause)(0),        // 3: tombola.v1.Tally.Cause
-	(*Rules)(nil),           // 4: tombola.v1.Rules
-	(*Account)(nil),         // 5: tombola.v1.Account
-	(*FormerOwner)(nil),     // 6: tombola.v1.FormerOwner
-	(*Profile)(nil),         // 7: tombola.v1.Profile
-	(*Channel)(nil),         // 8: tombola.v1.Channel
-	(*Limits)(nil),          // 9: tombola.v1.Limits
-	(*ChannelSettings)(nil), // 10: tombola.v1.ChannelSettings
-	(*Operator)(nil),        // 11: tombola.v1.Operator
-	(*Worker)(nil),          // 12: tombola.v1.Worker
-	(*Gateway)(nil),         // 13: tombola.v1.Gateway
-	(*Engine)(nil),          // 14: tombola.v1.Engine
-	(*Holder)(nil),          // 15: tombola.v1.Holder
-	(*Slice)(nil),           // 16: tombola.v1.Slice
-	(*Book)(nil),            // 17: tombola.v1.Book
-	(*Payment)(nil),         // 18: tombola.v1.Payment
-	(*Draw)(nil),            // 19: tombola.v1.Draw
-	(*Conviction)(nil),      // 20: tombola.v1.Conviction
-	(*Tally)(nil),           // 21: tombola.v1.Tally
-	(*Day)(nil),             // 22: tombola.v1.Day
-	(*Tally_Void)(nil),      // 23: tombola.v1.Tally.Void
+	(Worker_Standing)(0),      // 0: tombola.v1.Worker.Standing
+	(Book_State)(0),           // 1: tombola.v1.Book.State
+	(Book_Charge)(0),          // 2: tombola.v1.Book.Charge
+	(Tally_Cause)(0),          // 3: tombola.v1.Tally.Cause
+	(*Rules)(nil),             // 4: tombola.v1.Rules
+	(*Account)(nil),           // 5: tombola.v1.Account
+	(*FormerOwner)(nil),       // 6: tombola.v1.FormerOwner
+	(*Profile)(nil),           // 7: tombola.v1.Profile
+	(*Channel)(nil),           // 8: tombola.v1.Channel
+	(*Limits)(nil),            // 9: tombola.v1.Limits
+	(*ChannelSettings)(nil),   // 10: tombola.v1.ChannelSettings
+	(*Operator)(nil),          // 11: tombola.v1.Operator
+	(*Worker)(nil),            // 12: tombola.v1.Worker
+	(*Gateway)(nil),           // 13: tombola.v1.Gateway
+	(*Engine)(nil),            // 14: tombola.v1.Engine
+	(*Holder)(nil),            // 15: tombola.v1.Holder
+	(*Slice)(nil),             // 16: tombola.v1.Slice
+	(*Book)(nil),              // 17: tombola.v1.Book
+	(*Payment)(nil),           // 18: tombola.v1.Payment
+	(*Draw)(nil),              // 19: tombola.v1.Draw
+	(*Conviction)(nil),        // 20: tombola.v1.Conviction
+	(*Tally)(nil),             // 21: tombola.v1.Tally
+	(*Day)(nil),               // 22: tombola.v1.Day
+	(*Tally_Void)(nil),        // 23: tombola.v1.Tally.Void
+	(*RecordingSettings)(nil), // 24: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
@@ -2635,19 +2656,20 @@ var file_tombola_v1_records_proto_depIdxs = []int32{
 	7,  // 2: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
 	10, // 3: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
 	9,  // 4: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	0,  // 5: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	16, // 6: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 7: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	18, // 8: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 9: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	23, // 10: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	21, // 11: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 12: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 5: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	0,  // 6: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	16, // 7: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 8: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	18, // 9: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 10: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	23, // 11: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	21, // 12: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 13: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -2655,6 +2677,7 @@ func file_tombola_v1_records_proto_init() {
 	if File_tombola_v1_records_proto != nil {
 		return
 	}
+	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}

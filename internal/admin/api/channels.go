@@ -17,6 +17,8 @@ type ChannelChange struct {
 	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
+
+	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Limits
 }
 
@@ -48,6 +50,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	}
 	settings := c.Limits.record()
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
+	settings.Recording = c.Recording.Record()
 	return manage.Profiles(rungs), settings, nil
 }
 

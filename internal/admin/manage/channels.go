@@ -39,6 +39,8 @@ type Channel struct {
 	MaxPixels       uint32 `json:"max_pixels"`
 	MaxFrameRate    uint32 `json:"max_frame_rate"`
 	MaxKbps         uint32 `json:"max_kbps"`
+
+	Recording RecordingSettings `json:"recording"`
 }
 
 func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) Channel {
@@ -65,6 +67,7 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
 	r.SourceRendition, r.AudioRendition = s.GetSourceRendition(), s.GetAudioRendition()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
+	r.Recording = describeRecordingSettings(s.GetRecording())
 }
 
 // Channels is one page of them.

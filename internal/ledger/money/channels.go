@@ -31,7 +31,7 @@ func checkChannel(c *pb.Channel) error {
 	if err := cmp.Or(checkStreamKeyHash(c.StreamKeyHash), checkLadder(c.Ladder), checkSettings(c.Settings)); err != nil {
 		return err
 	}
-	return checkAddedRenditions(c)
+	return cmp.Or(checkAddedRenditions(c), checkRecording(c))
 }
 
 func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channel, error) {
@@ -67,6 +67,9 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	}
 	if len(c.Ladder) == 0 {
 		c.Ladder = Profiles(proof.DefaultLadder())
+	}
+	if s.since(version6) {
+		c.CreationId = creationID(c.StreamKeyHash)
 	}
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
@@ -117,6 +120,7 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 		if len(r.Ladder) > 0 {
 			changed.Ladder = nil
 		}
+		clearRecordedRenditions(changed.Settings, r.Settings)
 		proto.Merge(changed, &pb.Channel{StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder, Settings: r.Settings})
 		if s.since(version5) {
 			changed = shedUnknown(changed)

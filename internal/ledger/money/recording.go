@@ -1,0 +1,63 @@
+package money
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const maxRetentionDays = 36_500
+
+// IsRecorded reports whether a channel's broadcasts are.
+func IsRecorded(s *pb.ChannelSettings) bool { return s.GetRecording().GetAutomatic() }
+
+// RecordsRendition reports whether a recorded channel keeps that rendition.
+func RecordsRendition(s *pb.ChannelSettings, name string) bool {
+	names := s.GetRecording().GetRenditions().GetNames()
+	return len(names) == 0 || slices.Contains(names, name)
+}
+
+func (s *state) permitRecording(asked *pb.ChannelSettings) error {
+	if asked.GetRecording() != nil && s.format < version6 {
+		return Refuse(Unmet, "recording needs version %d; finalize the network's upgrade first", version6)
+	}
+	return nil
+}
+
+// checkRecording also refuses a change of ladder that takes a recorded rendition away.
+func checkRecording(c *pb.Channel) error {
+	recording, listed := c.Settings.GetRecording(), Renditions(c)
+	if len(c.Ladder) == 0 {
+		listed = append(listed, proof.DefaultLadder()...)
+	}
+	if days := recording.GetRetentionDays(); days > maxRetentionDays {
+		return Refuse(Invalid, "the retention is %d days; it must be from 1 to %d, or 0 to keep recordings for good", days, maxRetentionDays)
+	}
+	names := recording.GetRenditions().GetNames()
+	for i, name := range names {
+		if !slices.ContainsFunc(listed, func(p proof.Profile) bool { return p.Name == name }) {
+			return Refuse(Invalid, "the rendition %.80q is to be recorded, but the channel would not list it; change the recorded renditions too", name)
+		}
+		if slices.Contains(names[:i], name) {
+			return Refuse(Invalid, "the recorded renditions name %q twice", name)
+		}
+	}
+	return nil
+}
+
+// clearRecordedRenditions makes an update's list replace the channel's, where a merge would append to it.
+func clearRecordedRenditions(current, asked *pb.ChannelSettings) {
+	if list := current.GetRecording().GetRenditions(); list != nil && asked.GetRecording().GetRenditions() != nil {
+		proto.Reset(list)
+	}
+}
+
+// creationID comes from the first stream key, which is random. A count could be used again after a restore.
+func creationID(streamKeyHash []byte) uint64 {
+	sum := proof.Sum(streamKeyHash)
+	return binary.BigEndian.Uint64(sum[:])
+}
