@@ -2,7 +2,7 @@ VERSION   ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo un
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 DIR       ?= .tombola
 
-BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
+BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/tombola-live/tombola/internal/version.release=$(VERSION)'
 BUF   := go tool -modfile=tools/buf/go.mod buf
 LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 

@@ -14,9 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/spool"
 )
 
-// version is set by the Makefile.
-var version string
-
 func main() {
 	runtime.MemProfileRate = 4 << 20 // At the default, the heap profile walks a stack for nearly every rendition.
 	cores.Slacken()
@@ -24,7 +21,7 @@ func main() {
 	// The first signal drains; a second one ends the program at once.
 	context.AfterFunc(ctx, stop)
 	log.SetOutput(spool.Stderr)
-	code := cli.Main(ctx, cli.Version(version), os.Args[1:], os.Stdout, spool.Stderr)
+	code := cli.Main(ctx, os.Args[1:], os.Stdout, spool.Stderr)
 	spool.Stderr.Flush()
 	os.Exit(code)
 }

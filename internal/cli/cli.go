@@ -2,17 +2,17 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
+
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 type commands struct {
@@ -40,6 +40,7 @@ type commands struct {
 	Fund       fundCommands       `cmd:"" group:"Running a network" help:"Fill or show the fund that repays accounts for the network's trouble. Needs the admin key."`
 	Engine     engineCommands     `cmd:"" group:"Running a network" help:"Name this machine's engine, or list, approve or retire engines."`
 	Conviction convictionCommands `cmd:"" group:"Running a network" help:"List convictions, or overturn one."`
+	Upgrade    upgradeCommands    `cmd:"" group:"Running a network" help:"Finalize an upgrade, once every node runs the new release."`
 }
 
 // The exit codes.
@@ -55,7 +56,7 @@ type usageError struct{ error }
 func misuse(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
 
 // Main runs the command that args name, and returns the exit code.
-func Main(ctx context.Context, version Version, args []string, stdout, stderr io.Writer) int {
+func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	helped := false
 	parser := kong.Must(new(commands),
 		kong.Name("tombola"),
@@ -63,7 +64,6 @@ func Main(ctx context.Context, version Version, args []string, stdout, stderr io
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Writers(stdout, stderr),
 		kong.Exit(func(int) { helped = true }),
-		kong.Bind(version),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.BindTo(stdout, (*io.Writer)(nil)),
 		wholeNumbers(),
@@ -114,9 +114,6 @@ func report(w io.Writer, err error, changes bool) int {
 	}
 }
 
-// Version is the release that this program was built from. If empty, Go's record of the build is used.
-type Version string
-
 type versionCommand struct{ Output }
 
 type versionResult struct {
@@ -129,7 +126,6 @@ func (r versionResult) Print(w io.Writer) {
 	fmt.Fprintf(w, "tombola %s (%s, %s)\n", r.Version, r.Go, r.Platform)
 }
 
-func (c versionCommand) Run(version Version, w io.Writer) error {
-	build, _ := debug.ReadBuildInfo()
-	return c.print(w, versionResult{cmp.Or(string(version), build.Main.Version), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH})
+func (c versionCommand) Run(w io.Writer) error {
+	return c.print(w, versionResult{version.Release(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH})
 }

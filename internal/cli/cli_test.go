@@ -16,7 +16,7 @@ import (
 func expect(t *testing.T, line string, code int, pattern string) {
 	t.Helper()
 	var output strings.Builder
-	require.Equal(t, code, Main(t.Context(), "v1.2.3", strings.Fields(line), &output, &output), "%s: %s", line, &output)
+	require.Equal(t, code, Main(t.Context(), strings.Fields(line), &output, &output), "%s: %s", line, &output)
 	require.Regexp(t, pattern, output.String(), line)
 }
 
@@ -58,7 +58,7 @@ func TestMistakesInFlagsAreNamed(t *testing.T) {
 	expect(t, "status", exitFailed, "--network.*--dir")
 	expect(t, "account fund --help", 0, "--deposit")
 	expect(t, "", 0, "Usage")
-	expect(t, "version --json", 0, `"version": "v1.2.3"`)
+	expect(t, "version --json", 0, `"version": "\(devel\)"`)
 }
 
 func TestKeyFilesAreNeverOverwritten(t *testing.T) {

@@ -74,8 +74,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
-		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels, g.Awake), g.uploads.Forwarded)
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
+		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
 		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
 

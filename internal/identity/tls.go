@@ -8,7 +8,9 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/version"
@@ -29,6 +31,17 @@ func PeerOf(state tls.ConnectionState) Peer {
 	return peer
 }
 
+// releaseName matches what is safe to show staff. A worker can claim anything.
+var releaseName = regexp.MustCompile(`^[\w.+()-]{1,64}$`)
+
+// ReleaseOf returns the release that the other end of a link says it runs, or "" if it does not say.
+func ReleaseOf(state tls.ConnectionState) string {
+	return releaseName.FindString(strings.Join(state.PeerCertificates[0].Subject.OrganizationalUnit, ""))
+}
+
+// NoCommonProtocol is the ALPN name that a server picks last. The handshake then tells each end who the other is, and which release it runs.
+const NoCommonProtocol = "tombola-none"
+
 // ServerTLS accepts any Ed25519 key, and refuses a false claim to a role.
 func (id *Identity) ServerTLS(network proof.Key, protocols ...string) *tls.Config {
 	config := id.tls(network, proof.RoleNone, protocols)
@@ -40,8 +53,8 @@ func (id *Identity) ServerTLS(network proof.Key, protocols ...string) *tls.Confi
 // ClientTLS talks only to a server that holds the given role.
 func (id *Identity) ClientTLS(network proof.Key, server proof.Role, protocols ...string) *tls.Config {
 	if len(protocols) > 0 {
-		// No server picks this one. It tells every server the highest version that this build knows.
-		protocols = append(slices.Clip(protocols), version.Name("tombola", version.Newest))
+		// No server picks the last one. It tells every server the highest version that this build knows.
+		protocols = append(slices.Clip(protocols), NoCommonProtocol, version.Name("tombola", version.Newest))
 	}
 	config := id.tls(network, server, protocols)
 	config.InsecureSkipVerify = true // VerifyConnection checks the key; host names and dates play no part.
@@ -74,6 +87,7 @@ func (id *Identity) tls(network proof.Key, want proof.Role, protocols []string) 
 // x509 wraps the key for TLS. The role's certificate travels as the subject's name.
 func (id *Identity) x509() tls.Certificate {
 	template := &x509.Certificate{NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	template.Subject.OrganizationalUnit = []string{version.Release()}
 	if id.Certificate != nil {
 		template.Subject.CommonName = base64.StdEncoding.EncodeToString(canon.Marshal(id.Certificate))
 	}

@@ -35,7 +35,7 @@ func TestTheOrderOfMembersSaysWhoLeads(t *testing.T) {
 				require.NoError(t, os.RemoveAll(n.path(m.Name)))
 				require.NoError(t, os.WriteFile(n.path("tombola.yaml"), fmt.Appendf(nil, "ledger: {key: %[1]s.key, dir: %[1]s}", m.Name), 0o600))
 				var out bytes.Buffer
-				require.Zero(t, cli.Main(n.ctx, "", []string{"ledger", "create", "--config", n.path("tombola.yaml"), "--member", strings.Join(members, ",")}, &out, &out), &out)
+				require.Zero(t, cli.Main(n.ctx, []string{"ledger", "create", "--config", n.path("tombola.yaml"), "--member", strings.Join(members, ",")}, &out, &out), &out)
 			}
 			n.start(n.members...)
 			n.admin = n.party(proof.RoleAdmin)

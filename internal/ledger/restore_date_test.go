@@ -29,7 +29,7 @@ func TestAnEarlierReleasesBackupWithNoLaterChangesIsRestoredAsOfItsLastRound(t *
 			synctest.Test(t, func(t *testing.T) {
 				var said bytes.Buffer
 				args := []string{"ledger", "restore", "--dir", dir, filepath.Join(dir, "backup"), "--out", filepath.Join(dir, "restored.backup")}
-				require.Zero(t, cli.Main(t.Context(), "", args, &said, &said), said.String())
+				require.Zero(t, cli.Main(t.Context(), args, &said, &said), said.String())
 				require.Contains(t, said.String(), "the ledger as of "+want+",")
 			})
 		})

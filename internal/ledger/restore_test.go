@@ -39,7 +39,7 @@ func (n *network) replay(pattern string, flags ...string) []byte {
 
 func (n *network) offline(args ...string) (status int, said string) {
 	var out bytes.Buffer
-	return cli.Main(n.ctx, "", slices.Concat([]string{"ledger", "restore", "--dir", n.dir}, args), &out, &out), out.String()
+	return cli.Main(n.ctx, slices.Concat([]string{"ledger", "restore", "--dir", n.dir}, args), &out, &out), out.String()
 }
 
 func (n *network) stopAll() {
@@ -60,7 +60,7 @@ func (n *network) try(args ...string) (status int, said string) {
 	require.NoError(n, n.admin.Save(n.path("admin.key")))
 	var out bytes.Buffer
 	args = append(append([]string{"ledger"}, args...), "--network", n.path("network.json"), "--key", n.path("admin.key"))
-	status = cli.Main(n.ctx, "", args, &out, &out)
+	status = cli.Main(n.ctx, args, &out, &out)
 	return status, out.String()
 }
 

@@ -12,7 +12,9 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -31,10 +33,8 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 	}
 	var behind []string
 	for _, node := range versions.Nodes {
-		if node.Knows == 0 {
-			behind = append(behind, fmt.Sprintf("%s %q is not connected", node.Role, node.Name))
-		} else if node.Knows < r.Version {
-			behind = append(behind, fmt.Sprintf("%s %q knows only version %d", node.Role, node.Name, node.Knows))
+		if cause := cannotFollow(node, r.Version); cause != "" {
+			behind = append(behind, fmt.Sprintf("%s %q %s", node.Role, node.Name, cause))
 		}
 	}
 	if len(behind) > 0 {
@@ -46,29 +46,52 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 	return s.versions(), nil
 }
 
-// versions lists the nodes that must know a version before it is made active. Each said what it knows when it connected to this one.
+// cannotFollow says why a node keeps a version from being made active, if it does.
+func cannotFollow(node *pb.Versions_Node, next uint32) string {
+	switch {
+	case node.MayLag && node.Knows+1 >= next:
+		return ""
+	case !node.Connected:
+		return "is not connected"
+	case node.Knows < next:
+		return fmt.Sprint("knows only version ", node.Knows)
+	}
+	return ""
+}
+
+// versions lists the network's own nodes. Each said what it runs when it connected to this one.
 func (s *service) versions() *pb.Versions {
 	type holder struct {
 		role proof.Role
 		name string
 	}
-	knows := map[holder]uint32{}
+	builds := map[holder]transport.Build{}
 	for _, m := range s.node.Members() {
-		knows[holder{proof.RoleLedger, m.Name}] = 0
+		builds[holder{proof.RoleLedger, m.Name}] = transport.Build{}
 	}
 	for _, name := range s.machine.PresentGateways() {
-		knows[holder{proof.RoleGateway, name}] = 0
+		builds[holder{proof.RoleGateway, name}] = transport.Build{}
 	}
-	for peer, highest := range s.port.Versions() {
+	for peer, build := range s.port.Builds() {
 		h := holder{peer.Role, peer.Name}
-		if _, needed := knows[h]; needed || peer.Role == proof.RoleReferee && !s.machine.Revoked(peer.Role, peer.Name) {
-			knows[h] = highest
+		// A name has two keys for a moment after its node is given a new one.
+		if known, member := builds[h]; !known.Connected && (member || s.isOtherNode(peer)) {
+			builds[h] = build
 		}
 	}
-	knows[holder{proof.RoleLedger, s.name}] = version.Newest
+	builds[holder{proof.RoleLedger, s.name}] = transport.Build{Release: version.Release(), Knows: version.Newest, Connected: true}
 	reply := &pb.Versions{Active: s.machine.ActiveVersion()}
-	for _, h := range slices.SortedFunc(maps.Keys(knows), func(a, b holder) int { return cmp.Or(cmp.Compare(a.role, b.role), cmp.Compare(a.name, b.name)) }) {
-		reply.Nodes = append(reply.Nodes, &pb.Versions_Node{Role: h.role.String(), Name: h.name, Knows: knows[h]})
+	for _, h := range slices.SortedFunc(maps.Keys(builds), func(a, b holder) int { return cmp.Or(cmp.Compare(a.role, b.role), cmp.Compare(a.name, b.name)) }) {
+		b := builds[h]
+		reply.Nodes = append(reply.Nodes, &pb.Versions_Node{
+			Role: h.role.String(), Name: h.name, Knows: b.Knows, Release: b.Release, Connected: b.Connected, Mismatched: b.Mismatched,
+			MayLag: h.role.String() == "ingest",
+		})
 	}
 	return reply
+}
+
+// isOtherNode reports whether a peer is a node of the network, though not of its ledger.
+func (s *service) isOtherNode(peer identity.Peer) bool {
+	return !slices.Contains([]proof.Role{proof.RoleNone, proof.RoleAdmin, proof.RoleLedger}, peer.Role) && !s.machine.Revoked(peer.Role, peer.Name)
 }

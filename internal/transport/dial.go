@@ -32,9 +32,9 @@ func handshake(ctx context.Context, raw *socket, config *tls.Config, limits Limi
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn := tls.Client(raw, config)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if err := explainMismatch(conn, conn.HandshakeContext(ctx), config.NextProtos); err != nil {
 		_ = raw.Close()
-		return nil, fmt.Errorf("dial %s: %w", raw.RemoteAddr(), explainMismatch(err, raw.RemoteAddr().String(), config.NextProtos))
+		return nil, fmt.Errorf("dial %s: %w", raw.RemoteAddr(), err)
 	}
 	return newConn(conn, limits), nil
 }

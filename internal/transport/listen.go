@@ -102,7 +102,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			slog.Debug("link ended", "protocol", name, "remote", raw.RemoteAddr(), "error", err)
 		}
 	}
-	config.NextProtos = append(config.NextProtos, "h2", "http/1.1")
+	config.NextProtos = append(config.NextProtos, "h2", "http/1.1", identity.NoCommonProtocol)
+	server.TLSNextProto[identity.NoCommonProtocol] = func(*http.Server, *tls.Conn, http.Handler) {}
 	if !s.linksOnly {
 		config.GetConfigForClient = newHandshakeTurns(config.NextProtos).await
 	}
@@ -207,11 +208,12 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 		_ = raw.Close()
 		return
 	}
-	served := net.Conn(conn)
-	if protocol := conn.ConnectionState().NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
+	served, state := net.Conn(conn), conn.ConnectionState()
+	if protocol := state.NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
 		served = connlimit.CountHeads(conn)
 	}
-	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(conn.ConnectionState()), origin: origin, knows: raw.peerKnows})
+	build := Build{Release: identity.ReleaseOf(state), Knows: raw.peerKnows, Mismatched: state.NegotiatedProtocol == identity.NoCommonProtocol, Connected: true}
+	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(state), origin: origin, build: build})
 	if !l.announce(arrival{conn: served}) {
 		_ = raw.Close()
 		l.server.leave(served)

@@ -65,7 +65,7 @@ type Server struct {
 	mu     sync.Mutex
 	conns  map[net.Conn]*peerConn
 	bonded map[proof.Key][]*peerConn // oldest first
-	seen   map[identity.Peer]bool    // bounded by the keys that the network has issued
+	seen   map[identity.Peer]visit   // bounded by the keys that the network has issued
 }
 
 // A peerConn is a connection whose peer has proved its key.
@@ -73,7 +73,7 @@ type peerConn struct {
 	socket net.Conn
 	peer   identity.Peer
 	origin string
-	knows  uint32
+	build  Build
 
 	// The server's lock guards these.
 	trust Trust
@@ -91,7 +91,7 @@ func NewServer(classify func(identity.Peer) Trust) *Server {
 		requests:        connlimit.New("requests", maxRequests),
 		dials:           connlimit.NewRateLimiter("dial_rate", dialsPerSecond, dialBurst),
 		calls:           connlimit.NewRateLimiter("request_rate", requestsPerSecond, requestBurst),
-		conns:           map[net.Conn]*peerConn{}, bonded: map[proof.Key][]*peerConn{}, seen: map[identity.Peer]bool{},
+		conns:           map[net.Conn]*peerConn{}, bonded: map[proof.Key][]*peerConn{}, seen: map[identity.Peer]visit{},
 	}
 }
 
@@ -118,7 +118,7 @@ func (s *Server) enter(conn net.Conn, v *peerConn) {
 	defer s.mu.Unlock()
 	s.conns[conn] = v
 	if v.peer.Role != proof.RoleNone {
-		s.seen[v.peer] = true
+		s.noteVisit(v)
 	}
 	s.place(v, trust)
 }
@@ -126,7 +126,12 @@ func (s *Server) enter(conn net.Conn, v *peerConn) {
 func (s *Server) leave(conn net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.place(s.conns[conn], 0)
+	v := s.conns[conn]
+	if last, ok := s.seen[v.peer]; ok {
+		last.left = time.Now()
+		s.seen[v.peer] = last
+	}
+	s.place(v, 0)
 	delete(s.conns, conn)
 }
 

@@ -3,6 +3,8 @@ package transport_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,10 +66,16 @@ func TestLinksAgreeAVersionAndSkipWhatTheyDoNotKnow(t *testing.T) {
 		got := make(counts, 2)
 		require.NoError(t, frame.Decode(got))
 		require.Equal(t, counts{7, 0}, got)
-		for peer, knows := range port.Versions() {
-			require.Equal(t, []any{"newer", uint32(version.Newest + 1)}, []any{peer.Name, knows})
+		builds := func() map[string]transport.Build {
+			synctest.Wait()
+			byName := map[string]transport.Build{}
+			for peer, build := range port.Builds() {
+				byName[peer.Name] = build
+			}
+			return byName
 		}
-		require.Len(t, port.Versions(), 1)
+		require.NotEmpty(t, version.Release())
+		require.Equal(t, map[string]transport.Build{"newer": {Release: version.Release(), Knows: version.Newest + 1, Connected: true}}, builds())
 
 		conn, err = dial("strict", "fixed/1")
 		require.NoError(t, err)
@@ -75,6 +83,13 @@ func TestLinksAgreeAVersionAndSkipWhatTheyDoNotKnow(t *testing.T) {
 		require.Error(t, err, "a protocol of no family takes no further field")
 
 		_, err = dial("too-new", next)
-		require.ErrorContains(t, err, "upgrade the older of the two")
+		require.ErrorContains(t, err, "runs "+version.Release()+", which does not speak the "+next)
+		require.ErrorContains(t, version.Mismatch(), "upgrade the older of the two")
+		time.Sleep(time.Second)
+		require.Equal(t, transport.Build{Release: version.Release(), Knows: version.Newest + 1, Mismatched: true}, builds()["too-new"])
+
+		time.Sleep(time.Minute)
+		require.NoError(t, version.Mismatch())
+		require.NotContains(t, builds(), "too-new")
 	})
 }

@@ -4533,7 +4533,7 @@ type Versions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What every node writes.
 	Active uint32 `protobuf:"varint,1,opt,name=active,proto3" json:"active,omitempty"`
-	// Every ledger node, every gateway that is not absent, and the referees that are connected to the leader.
+	// Every ledger node, every gateway that is not absent, and the other nodes that reached the leader in the last 30 s.
 	Nodes         []*Versions_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5735,8 +5735,14 @@ type Versions_Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Role  string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// The highest version that it knows. It is 0 if the node is not connected to the leader, or is too old to say.
-	Knows         uint32 `protobuf:"varint,3,opt,name=knows,proto3" json:"knows,omitempty"`
+	// The highest version that it knows. It is 0 if the node has not lately reached the leader, or is too old to say.
+	Knows     uint32 `protobuf:"varint,3,opt,name=knows,proto3" json:"knows,omitempty"`
+	Release   string `protobuf:"bytes,4,opt,name=release,proto3" json:"release,omitempty"`
+	Connected bool   `protobuf:"varint,5,opt,name=connected,proto3" json:"connected,omitempty"`
+	// It and the leader have no version in common.
+	Mismatched bool `protobuf:"varint,6,opt,name=mismatched,proto3" json:"mismatched,omitempty"`
+	// It may stay one release behind the active version.
+	MayLag        bool `protobuf:"varint,7,opt,name=may_lag,json=mayLag,proto3" json:"may_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5790,6 +5796,34 @@ func (x *Versions_Node) GetKnows() uint32 {
 		return x.Knows
 	}
 	return 0
+}
+
+func (x *Versions_Node) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Versions_Node) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
+}
+
+func (x *Versions_Node) GetMismatched() bool {
+	if x != nil {
+		return x.Mismatched
+	}
+	return false
+}
+
+func (x *Versions_Node) GetMayLag() bool {
+	if x != nil {
+		return x.MayLag
+	}
+	return false
 }
 
 var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
@@ -6243,14 +6277,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\tR\afailure\"\x14\n" +
 	"\x12GetVersionsRequest\"/\n" +
 	"\x13RaiseVersionRequest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\"\x99\x01\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"\x8b\x02\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\rR\x06active\x12/\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x19.tombola.v1.Versions.NodeR\x05nodes\x1aD\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x19.tombola.v1.Versions.NodeR\x05nodes\x1a\xb5\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
-	"\x05knows\x18\x03 \x01(\rR\x05knows2\xe9\x16\n" +
+	"\x05knows\x18\x03 \x01(\rR\x05knows\x12\x18\n" +
+	"\arelease\x18\x04 \x01(\tR\arelease\x12\x1c\n" +
+	"\tconnected\x18\x05 \x01(\bR\tconnected\x12\x1e\n" +
+	"\n" +
+	"mismatched\x18\x06 \x01(\bR\n" +
+	"mismatched\x12\x17\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xe9\x16\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +

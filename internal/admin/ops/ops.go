@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 const maxConnections = 256
@@ -87,7 +88,7 @@ func (p *Probe) handler(ctx context.Context) http.Handler {
 			if ctx.Err() != nil && r.URL.Query().Get("stopping") == "404" {
 				status = http.StatusNotFound
 			}
-			http.Error(w, err.Error(), status)
+			http.Error(w, errors.Join(err, version.Mismatch()).Error(), status)
 			return
 		}
 		fmt.Fprintln(w, "ok")

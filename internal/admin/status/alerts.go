@@ -46,6 +46,7 @@ func (s *Summary) diagnose(ledger error) {
 	s.diagnoseStorage()
 	if ledger == nil {
 		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
+		s.diagnoseReleases()
 		s.diagnoseGateways()
 		s.diagnoseFleet()
 		s.diagnoseEngines()

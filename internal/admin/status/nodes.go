@@ -85,7 +85,7 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 // addReports adds what only gateways know: waits, and who is connected.
 func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	var recent []vitals.Traffic
-	links, running := map[proof.Key]int{}, map[proof.Key]string{}
+	links, running, releases := map[proof.Key]int{}, map[proof.Key]string{}, map[proof.Key]string{}
 	for i := range s.Gateways {
 		g := &s.Gateways[i]
 		if g.Report = reports[g.Name]; g.Report == nil {
@@ -102,7 +102,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 			s.Accounts[i].unspent += r.Unspent[s.Accounts[i].Name]
 		}
 		for _, key := range r.Linked {
-			links[key], running[key] = links[key]+1, r.Engines[key]
+			links[key], running[key], releases[key] = links[key]+1, r.Engines[key], r.Releases[key]
 		}
 	}
 	s.LastMinute = vitals.Combine(recent...)
@@ -111,6 +111,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	connected := map[string]int{}
 	for i := range s.Workers {
 		w := &s.Workers[i]
+		w.Release = releases[w.Key]
 		if w.Gateways = links[w.Key]; w.Gateways > 0 && w.Standing == "active" {
 			connected[w.Operator]++
 			s.Totals.Connected++

@@ -34,6 +34,7 @@ type Reader struct {
 	// The last answers, which stand in during an outage.
 	members   []*tombolav1.Member
 	state     *tombolav1.InspectResponse
+	versions  *tombolav1.Versions
 	playlists []playlist.Summary
 	costs     map[string]vitals.Pulse
 }
@@ -64,7 +65,7 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	}
 	s := Summarize(r.state, r.playlists)
 	s.Ledgers, s.Unread = nodes, err != nil && r.state.Rules == nil
-	s.costs = r.costs
+	s.costs, s.Versions = r.costs, versionsOf(r.versions)
 	s.addReports(reports)
 	r.costs = s.costs
 	s.diagnose(err)
@@ -86,8 +87,12 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 	if err != nil {
 		return err
 	}
+	versions, err := r.ledger.GetVersions(ctx, &tombolav1.GetVersionsRequest{})
+	if err != nil {
+		return err
+	}
 	state.Channels = slices.Collect(maps.Values(r.channels))
-	r.state = state
+	r.state, r.versions = state, versions
 	return nil
 }
 

@@ -29,6 +29,7 @@ type Summary struct {
 	Workers     []Worker       `json:"workers"`
 	Engines     []Engine       `json:"engines"`
 	Convictions []Conviction   `json:"convictions"`
+	Versions    Versions       `json:"versions"`
 
 	withdrawalsHeld bool
 	// frozen names the accounts and operators that are.
@@ -148,8 +149,9 @@ type Worker struct {
 	Rate      uint32 `json:"rate"`
 	Bond      uint64 `json:"bond"`
 	Won       uint64 `json:"won"`
-	// Engine is known only while it is connected. IdleCause says why it gets few jobs or none, if staff can tell.
+	// Engine and Release are known only while it is connected. IdleCause says why it gets few jobs or none, if staff can tell.
 	Engine    string `json:"engine,omitempty"`
+	Release   string `json:"release,omitempty"`
 	IdleCause string `json:"idle_cause,omitempty"`
 	// BondHeld says that it is banned, and that the conviction can still be overturned.
 	BondHeld bool `json:"bond_held"`

@@ -35,6 +35,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
 	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
 	fmt.Fprintf(w, "The network's fund has %d, has repaid %d, and owes %d, of which %d waits for approval.\n", t.Balance, t.Repaid, t.Owed, t.Unapproved)
+	fmt.Fprint(w, s.Versions.describeUpgrade())
 
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
 		if !g.Answered {
@@ -44,6 +45,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
 	s.writeLedgers(w, rows)
+	s.writeReleases(w, rows)
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
 		return []any{c.Name, c.Account, either(c.Live, "live", "off") + either(c.Condition == "" || c.Condition == hasGaps, "", ", "+c.Condition), c.Next, c.Listed, c.Gaps}
 	})

@@ -27,7 +27,9 @@ type Report struct {
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
 	Linked []proof.Key `json:"linked"`
 	// Engines has the engine of each.
-	Engines   map[proof.Key]string `json:"engines,omitempty"`
+	Engines map[proof.Key]string `json:"engines,omitempty"`
+	// Releases has what each says that it runs.
+	Releases  map[proof.Key]string `json:"releases,omitempty"`
 	Workers   int                  `json:"workers"`
 	Referees  int                  `json:"referees"`
 	HeldBytes uint64               `json:"held_bytes"`

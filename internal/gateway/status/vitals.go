@@ -13,11 +13,12 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // Handler answers `tombola status`, the console and other gateways until ctx ends.
-func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, channels *Channels, awake func() time.Duration) http.Handler {
+func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, awake func() time.Duration) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
 	observe := func() { channels.Slept(time.Now(), awake()) }
@@ -37,6 +38,10 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		workers, referees := workforce.Linked()
 		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
 		report.Engines, report.Unspent = workforce.Engines(), workforce.Unspent()
+		report.Releases = map[proof.Key]string{}
+		for peer, build := range port.Builds() {
+			report.Releases[peer.Key] = build.Release
+		}
 		return report
 	}
 	forPeers := vitals.WithNotes(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), watch.PassNotes)
