@@ -23,7 +23,7 @@ type brokenBuild struct {
 }
 
 // accepted is where the scheduler has just taken an output.
-const accepted = "j.accepted == nil {\n\t\treturn\n\t}\n"
+const accepted = "s.checker.accept(j) {\n"
 
 var brokenBuilds = []brokenBuild{{
 	"P1 a gateway serves the playlist before the last; P6 a book takes nothing from the deposit, and pays short", "base",
@@ -44,7 +44,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
-		{File: "internal/gateway/scheduler/pay.go", Old: "s.payer.Void(pay, 0, cause)", New: "_ = pay"},
+		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline/process.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
@@ -52,13 +52,13 @@ var brokenBuilds = []brokenBuild{{
 	"P3 any second result passes for a match", "cheats",
 	[]string{"P3, a wrong output that met a check is not listed"},
 	[]mutant.Edit{
-		{File: "internal/gateway/scheduler/dispute.go", Old: "if !differs {", New: "if !differs || true {"},
-		{File: "internal/gateway/scheduler/job.go", Old: "o.state == delivered && o.agrees(t) &&", New: "o.state == delivered &&"},
+		{File: "internal/gateway/scheduler/compare.go", Old: "if differs {", New: "if differs && false {"},
+		{File: "internal/gateway/scheduler/checker.go", Old: "o.state == delivered && o.agrees(t) &&", New: "o.state == delivered &&"},
 	},
 }, {
 	"P3 the first result is listed, and its check cancelled", "cheats",
 	[]string{"P3, an output is not listed before its check"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: " && (t.unsampled || !j.spot && j.confirms(t)) {", New: " {"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/checker.go", Old: " && (t.unsampled || !j.spot && j.confirms(t)) {", New: " {"}},
 }, {
 	"P3 a check is waived when one of its two copies is lost", "checkers-die",
 	[]string{"P3, an output is not listed before its check"},
@@ -72,7 +72,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/gateway/fleet/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"},
 		// Or a lucky sample has every cheat accused, and all of its work checked, before any is listed.
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.sample(t)", New: "t.unsampled = true"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.checker.sample(t)", New: "t.unsampled = true"},
 	},
 }, {
 	"P4 tickets overlap, and a book pays again", "base",
@@ -107,18 +107,16 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P8 the ticket of a listed output is voided", "base",
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: accepted, New: accepted + "s.void(j.accepted, 0)\n"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/route.go", Old: accepted, New: accepted + "s.payroll.void(j.accepted, 0)\n"}},
 }, {
 	"P8 a check that came in time is cancelled and voided", "slow-top",
 	[]string{"P8, an earned ticket is not void"},
 	[]mutant.Edit{{
-		File: "internal/gateway/scheduler/job.go", Old: accepted,
+		File: "internal/gateway/scheduler/route.go", Old: accepted,
 		New: accepted + `for _, o := range j.tasks {
-			if o != j.accepted && o.state == delivered && o.worker.link != nil { o.send(work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o, 0) }
+			if o != j.accepted && o.state == delivered && o.worker.link != nil { o.send(work.KindCancel, &work.Cancel{ID: o.id}, nil); s.payroll.void(o, 0) }
 		}
 		`,
-	}, {
-		File: "internal/gateway/scheduler/job.go", Old: "import (", New: `import ("github.com/tombola-live/tombola/internal/protocol/work"`,
 	}},
 }, {
 	"P8 the ledger never hears of a ticket", "double-loss",
@@ -147,7 +145,8 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/follow.go", Old: "\tsenderSilence = ", New: "senderSilence = 100 * time.Millisecond //"},
-		{File: "internal/gateway/scheduler/pay.go", Old: "price <= t.pay.Ticket.Size {\n\t\t\ts.cutPay(t, price)\n\t\t} else if t.extra = s.pay(t, price-t.pay.Ticket.Size);", New: "price == t.pay.Ticket.Size {\n} else if t.extra = s.pay(t, price/20+1);"},
+		{File: "internal/gateway/scheduler/payroll.go", Old: "price <= t.pay.Ticket.Size {\n\t\tp.cutPay(t, price)", New: "price == t.pay.Ticket.Size {"},
+		{File: "internal/gateway/scheduler/payroll.go", Old: "p.issue(t, price-t.pay.Ticket.Size)", New: "p.issue(t, price/20+1)"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",

@@ -78,12 +78,10 @@ const (
 // A task is one job of an attempt.
 type task struct {
 	*attempt
-	id   work.TaskID
-	job  *job
-	cost work.CPU
-	// pay is its ticket, and extra a second for what it turned out to cost beyond that.
-	pay, extra *work.Pay
-	state      taskState
+	id    work.TaskID
+	job   *job
+	cost  work.CPU
+	state taskState
 	// recalled is set once its link has ended without its answer, and recalledAt when a later one asks for that.
 	recalled   *Recalled
 	recalledAt time.Time
@@ -94,22 +92,13 @@ type task struct {
 	fetchableAt uint64
 	output      *Output
 
-	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
-	unsampled bool
 	// rescue says that it was started because another lagged, and rescued that such a task took its place.
 	rescue, rescued bool
 	// outrun says that it was lagging when another, which never did, delivered its job.
 	outrun bool
-	// owed says that its ticket stands with no output, because the source was damaged.
-	owed bool
-	// passed says that it has counted toward its worker's probation.
-	passed bool
-	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
-	doubted, accused bool
-	// filed says that the docket was given its doubt.
-	filed bool
-	// claims are the tasks that a dispute rules on.
-	claims []*task
+
+	taskPay
+	taskChecks
 }
 
 // hasAll reports whether the attempt has been sent the whole source. No result can come before.
@@ -152,7 +141,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		}
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.Referee {
-			if t.pay = s.pay(t, seg.firstPrice(a.rate, j.profile)); t.pay == nil {
+			if t.pay = s.payroll.issue(t, seg.firstPrice(a.rate, j.profile)); t.pay == nil {
 				break
 			}
 		}
@@ -185,7 +174,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	}
 	w.link.Queue(send)
 	for _, t := range a.tasks {
-		s.sample(t)
+		s.checker.sample(t)
 	}
 	s.feed(a)
 	return true
@@ -200,12 +189,27 @@ func (s *Scheduler) feed(a *attempt) {
 		a.sent(s.now, seg.input, false)
 		s.noteQueue(a)
 		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
-	} else if repays := s.repay(a); len(a.tasks) > 0 {
+	} else if repays := s.reprice(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input, true)
 		s.noteQueue(a)
 		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 		s.noteEnding(a)
 	}
+}
+
+// reprice returns the extra tickets that go with an attempt's trailer.
+// A task whose extra frames no book can pay for is cancelled, and its job starts again when one can.
+func (s *Scheduler) reprice(a *attempt) (extras []work.Repay) {
+	for _, t := range slices.Clone(a.tasks) {
+		switch {
+		case t.pay == nil:
+		case !s.payroll.reprice(t):
+			s.cancel(t)
+		case t.extra != nil:
+			extras = append(extras, work.Repay{Task: t.id, Pay: *t.extra})
+		}
+	}
+	return extras
 }
 
 // noteEnding frees the credit of an attempt that has all but ended, as its worker does.
@@ -236,7 +240,7 @@ func (s *Scheduler) stop(t *task, state taskState) {
 // cancel stops a running task. If the worker has been sent the whole source, the ticket stands until it answers.
 func (s *Scheduler) cancel(t *task) {
 	if s.stop(t, cancelled); !t.hasAll() {
-		s.void(t, v1.Tally_CAUSE_CANCELLED)
+		s.payroll.void(t, v1.Tally_CAUSE_CANCELLED)
 	} else {
 		t.seg.cancelled = append(t.seg.cancelled, t)
 	}

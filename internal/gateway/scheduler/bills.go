@@ -20,22 +20,26 @@ type bill struct {
 // Bill charges the account for the segment's jobs of these renditions, and for those whose source is damaged. The other jobs get the
 // charge that is given. It also covers tickets that are issued later. If it is never called, the network's fund bears them all.
 func (s *Scheduler) Bill(seg *Segment, listed []string, others v1.Book_Charge) {
+	s.payroll.charge(seg, listed, others)
+}
+
+func (p *payroll) charge(seg *Segment, listed []string, others v1.Book_Charge) {
 	for _, j := range seg.jobs {
 		j.bill.charge = others
 		if slices.Contains(listed, j.profile.Name) || j.bill.damaged && !seg.unwanted {
 			j.bill.charge = v1.Book_CHARGE_CHARGED
 		}
-		s.addToBill(j.bill, nil)
+		p.addToBill(j.bill, nil)
 	}
 }
 
 // addToBill takes a new ticket, if there is one, and passes on all that the bill holds once its charge is known.
-func (s *Scheduler) addToBill(b *bill, pay *work.Pay) {
+func (p *payroll) addToBill(b *bill, pay *work.Pay) {
 	if pay != nil {
 		b.tickets = append(b.tickets, pay)
 	}
 	if b.charge != v1.Book_CHARGE_UNSPECIFIED {
-		s.payer.Charge(b.tickets, b.charge)
+		p.payer.Charge(b.tickets, b.charge)
 		b.tickets = nil
 	}
 }

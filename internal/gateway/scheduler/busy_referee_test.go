@@ -15,13 +15,13 @@ func TestADoubtOutlastsABusyReferee(t *testing.T) {
 		w.until(t, func() bool { return o.done })
 		referee.heldByOthers = referee.capacity
 		w.run(segmentTime)
-		w.doubt(o.jobs[3].accepted)
+		w.checker.doubt(o.jobs[3].accepted)
 		w.run(busy)
 		referee.heldByOthers, referee.history = 0, nil
 		w.run(disputeFor)
 		require.Len(t, referee.history, want.heard, busy)
 		require.Equal(t, countingDocket{doubted: want.filed}, *docket, busy)
-		require.Zero(t, w.disputes)
+		require.Zero(t, w.checker.disputes)
 	}
 }
 
@@ -40,9 +40,9 @@ func TestDoubtsThatAreTooManyToHoldOutlastABusyReferee(t *testing.T) {
 	for _, o := range all {
 		out := o.jobs[3].accepted
 		out.recalledAt = w.now // None is too old.
-		w.doubt(out)
+		w.checker.doubt(out)
 	}
 	w.run(segmentTime)
-	require.Equal(t, maxDisputes/2, w.disputes)
+	require.Equal(t, maxDisputes/2, w.checker.disputes)
 	require.Equal(t, countingDocket{doubted: extra}, *docket)
 }

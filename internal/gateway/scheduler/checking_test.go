@@ -305,7 +305,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		}
 		require.Empty(t, w.segments)
 		require.Empty(t, w.waiting)
-		require.Zero(t, w.disputes)
+		require.Zero(t, w.checker.disputes)
 		for _, f := range w.fleet {
 			require.Empty(t, f.tasks)
 			require.Empty(t, f.attempts)
@@ -337,6 +337,6 @@ func TestDisputeThatARefereeNeverRulesOnIsLetGo(t *testing.T) {
 	w.whole(0, func(o *outcome) { o.Resent = true })
 	w.run(disputeFor + gapAfter)
 	require.Positive(t, w.Counts.Tasks[purposeDispute])
-	require.Zero(t, w.disputes)
+	require.Zero(t, w.checker.disputes)
 	require.Empty(t, w.referees[0].tasks)
 }

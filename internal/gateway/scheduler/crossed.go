@@ -34,9 +34,8 @@ func (t *task) mayStandIn() bool {
 func (s *Scheduler) takeCrossed(t *task) {
 	j := t.job
 	t.state, j.crossed = delivered, true
-	t.worker.onTime++
-	j.spot = s.flip(j.hedgeRate()) || j.spot
-	t.unsampled = t.unsampled && !j.check && !j.spot && !s.suspects(t.worker) && t.worker.probation == 0
+	t.worker.countOnTime()
+	s.checker.sampleCrossed(t)
 	for _, o := range slices.Clone(j.tasks) {
 		if o.replaces(t) {
 			s.cancel(o)

@@ -12,6 +12,9 @@ import (
 // A gateway keeps this many debts to one worker, for this long.
 const maxDebts, debtFor = 256, time.Hour
 
+// A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
+const onTimePerLate = 20
+
 // A debt is a late result whose own tickets are void. It gets a new one once the ledger has taken that void,
 // its account has a book, and its worker has given as many results in time as it needs.
 type debt struct {
@@ -27,19 +30,42 @@ func (t *task) debt(first *Recalled) work.Debt {
 	return work.Debt{First: first.Ticket, Account: t.seg.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
 }
 
-func (s *Scheduler) owe(t *task, needs int) {
+func (w *workerPay) countOnTime() { w.onTime++ }
+
+// payLate settles the pay for a result that answered a cancel, and reports whether its own ticket stands. If not, it may become a debt.
+func (p *payroll) payLate(t *task) (stands bool) {
+	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.gap
+	if mayBeCopy {
+		t.seg.possibleCopies = append(t.seg.possibleCopies, t)
+	}
+	switch w := t.worker; {
+	case !mayBeCopy:
+		w.countOnTime()
+	case w.onTime >= onTimePerLate:
+		w.onTime -= onTimePerLate
+	default:
+		p.owe(t, onTimePerLate)
+		return false
+	}
+	if t.recalled != nil && t.pay == nil {
+		p.owe(t, 0)
+	}
+	return t.pay != nil
+}
+
+func (p *payroll) owe(t *task, needs int) {
 	first := cmp.Or(t.recalled, t.held())
-	if s.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
+	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		s.debts = append(s.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, s.now})
+		p.debts = append(p.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now})
 	}
 }
 
 // countAsInTime is for a late result that has turned out to be no copy. Its debt waits for no others, or else its worker gets back those that paid for it.
-func (s *Scheduler) countAsInTime(t *task) {
+func (p *payroll) countAsInTime(t *task) {
 	t.worker.onTime++
-	if i := slices.IndexFunc(s.debts, func(d debt) bool { return d.worker == t.worker && d.task == t.id && d.needs > 0 }); i >= 0 {
-		s.debts[i].needs = 0
+	if i := slices.IndexFunc(p.debts, func(d debt) bool { return d.worker == t.worker && d.task == t.id && d.needs > 0 }); i >= 0 {
+		p.debts[i].needs = 0
 	} else {
 		t.worker.onTime += onTimePerLate
 	}
@@ -47,30 +73,29 @@ func (s *Scheduler) countAsInTime(t *task) {
 
 // coverDebts has money set aside for each result that is earned or may yet be handed in, since its account could run dry meanwhile.
 // A ticket whose link has ended is made void only then.
-func (s *Scheduler) coverDebts() {
+func (p *payroll) coverDebts(recallable []*task) {
 	var debts []work.Debt
-	for _, d := range s.debts {
+	for _, d := range p.debts {
 		if d.worker.onTime >= d.needs {
 			debts = append(debts, d.Debt)
 		}
 	}
-	tasks := s.recallable()
-	for _, t := range tasks {
+	for _, t := range recallable {
 		debts = append(debts, t.debt(t.recalled))
 	}
-	s.payer.SetAside(debts)
-	for _, t := range tasks {
-		if t.pay != nil && s.payer.MayVoid(t.debt(t.recalled), t.firstDraw()) {
-			s.void(t, v1.Tally_CAUSE_UNANSWERED)
+	p.payer.SetAside(debts)
+	for _, t := range recallable {
+		if t.pay != nil && p.payer.MayVoid(t.debt(t.recalled), t.firstDraw()) {
+			p.void(t, v1.Tally_CAUSE_UNANSWERED)
 		}
 	}
 }
 
 // payDebts needs no link, since the ledger pays a winner unasked.
 // A gateway that stops cannot wait for the ledger's answers.
-func (s *Scheduler) payDebts(stopping bool) {
-	s.debts = slices.DeleteFunc(s.debts, func(d debt) bool {
-		over := s.now.Sub(d.since) > debtFor || s.payDebt(d, stopping)
+func (p *payroll) payDebts(stopping bool) {
+	p.debts = slices.DeleteFunc(p.debts, func(d debt) bool {
+		over := p.now.Sub(d.since) > debtFor || p.payDebt(d, stopping)
 		if over {
 			d.worker.debts--
 		}
@@ -78,18 +103,18 @@ func (s *Scheduler) payDebts(stopping bool) {
 	})
 }
 
-func (s *Scheduler) payDebt(d debt, stopping bool) bool {
+func (p *payroll) payDebt(d debt, stopping bool) bool {
 	w := d.worker
 	if w.onTime < d.needs {
 		return false
-	} else if pending, stands := s.payer.Voided(&d.First); stands || pending && !stopping {
+	} else if pending, stands := p.payer.Voided(&d.First); stands || pending && !stopping {
 		return stands
 	}
-	pay := s.payer.Repay(d.Debt)
+	pay := p.payer.Repay(d.Debt)
 	if pay == nil {
 		return false
 	}
-	s.addToBill(d.bill, pay)
+	p.addToBill(d.bill, pay)
 	if w.onTime -= d.needs; w.state < closing {
 		w.link.Queue(Send{Kind: work.KindRepay, Head: &work.Repay{Task: d.task, Pay: *pay}})
 	}

@@ -32,11 +32,11 @@ func TestADoubtIsFiledOnlyIfNoRefereeIsThereToHearIt(t *testing.T) {
 		if away > 0 {
 			w.Disconnect(w.fleet[1].Worker)
 		}
-		w.doubt(o.jobs[3].accepted)
+		w.checker.doubt(o.jobs[3].accepted)
 		w.run(away)
 		w.join(Member{}, true)
 		w.run(5 * time.Second)
 		require.Equal(t, want, *docket, away)
-		require.Zero(t, w.disputes)
+		require.Zero(t, w.checker.disputes)
 	}
 }

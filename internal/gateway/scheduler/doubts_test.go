@@ -43,7 +43,7 @@ func TestDoubtsThatGapsLeaveCauseNoMoreGaps(t *testing.T) {
 	leave(0)
 	checked(0)
 	w.run(segmentTime + gapAfter + time.Second)
-	require.Equal(t, 1, w.disputes)
+	require.Equal(t, 1, w.checker.disputes)
 	referee.history = nil
 	leave(referee.capacity)
 	w.run(disputeFor / 2)

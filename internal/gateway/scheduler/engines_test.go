@@ -60,7 +60,7 @@ func TestLateResultIsNotComparedWithAnotherEngines(t *testing.T) {
 	holder.deliver(task)
 	w.run(2 * time.Second)
 	requireComplete(t, o)
-	require.Zero(t, w.disputes)
+	require.Zero(t, w.checker.disputes)
 	require.False(t, w.void[task.Pay])
 }
 

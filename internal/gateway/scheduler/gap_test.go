@@ -61,7 +61,7 @@ func TestResultIsEarnedIfItsProposedListingBecomesAGap(t *testing.T) {
 				w.run(3 * time.Second)
 				require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from), "with %d in time", onTime)
 				require.Equal(t, onTime+1, holder.onTime, "it counts as in time, and uses up no others")
-				require.Empty(t, w.debts)
+				require.Empty(t, w.payroll.debts)
 			}
 		})
 	}
@@ -77,5 +77,5 @@ func TestAGapPaysNoLateResultOfAnotherSegment(t *testing.T) {
 	w.Unlisted(gap.Segment)
 	w.run(3 * time.Second)
 	require.Zero(t, w.stands(task.Pay)+w.standing(from))
-	require.Len(t, w.debts, 1)
+	require.Len(t, w.payroll.debts, 1)
 }

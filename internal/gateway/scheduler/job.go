@@ -9,11 +9,6 @@ import (
 )
 
 const (
-	// checkRate and spotRate are the shares of jobs that run again, under another operator and on a referee.
-	checkRate = 0.05
-	spotRate  = 0.005
-	// Colluders cheat safely only on a job of which they hold both copies, so referees run this share of those.
-	pairSpotRate = 0.05
 	// maxFailures bounds the tasks of one job that end badly, declines for lack of room apart.
 	maxFailures = 8
 	// After this many workers fail to transcode a source, a referee has the last word.
@@ -60,18 +55,7 @@ type job struct {
 	failedReferee              *Worker
 	retrialAt                  time.Time
 
-	// Once set, these stay set: losing a copy never waives a check.
-	check, spot, disputed bool
-	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output.
-	// With noReferee another operator does, and that copy's link is ended.
-	unheard, noReferee bool
-	// crossed says that a result which crossed its cancel counts as a copy. Two of those are never paired.
-	crossed bool
-	// stranded counts the copies that had the trailer when their link ended, and that a later link may hand in.
-	stranded int
-
-	// verdict is a referee's output, which is right by definition.
-	verdict, accepted    *task
+	jobChecks
 	hopeless, handedOver bool
 }
 
@@ -85,54 +69,8 @@ func (j *job) has(match func(*task) bool) bool { return slices.ContainsFunc(j.ta
 
 func (j *job) onTime() bool { return j.has((*task).onTime) }
 
-// listable returns a task whose output needs no more checking.
-func (j *job) listable() *task {
-	switch {
-	case j.verdict != nil && !j.disputed && j.has((*task).awaited):
-		return nil // A cheat must not dodge referees by being a little slow.
-	case j.verdict != nil || j.disputed || j.unheard && !j.noReferee:
-		return j.verdict
-	}
-	for _, t := range j.tasks {
-		if t.state == delivered && (!j.unheard || j.confirms(t)) && (t.unsampled || !j.spot && j.confirms(t)) {
-			return t
-		}
-	}
-	return nil
-}
-
-// confirms reports whether a referee or another operator delivered the same output as t.
-func (j *job) confirms(t *task) bool {
-	return j.has(func(o *task) bool {
-		return o.state == delivered && o.agrees(t) && (o.worker.Referee || o.worker.Operator != t.worker.Operator)
-	})
-}
-
-// accept takes an output that has passed its checks, if the job has one.
-func (s *Scheduler) accept(j *job) {
-	if j.closed() {
-		return
-	}
-	// While no referee answers, another operator checks in its place.
-	if j.spot && (!s.hasReferee(j.engine) || j.refereeFailures > 0) {
-		j.spot, j.check = false, true
-	}
-	j.unheard = j.stranded > 0 || j.hasUnanswered(func(t *task) bool { return !s.waitsFor(t) })
-	if j.accepted = j.listable(); j.accepted == nil {
-		return
-	}
-	for _, t := range j.tasks {
-		if w := t.worker; w.probation > 0 && t.state == delivered && !t.passed && t.agrees(j.accepted) && j.confirms(t) {
-			t.passed = true
-			w.probation--
-			w.passed++
-		}
-	}
-	s.close(j)
-}
-
-// lack names the next task that the job needs. It counts on none that lags by more than is borne, or whose output cannot be listed.
-func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
+// nextTask names the next task that the job needs. It counts on none that lags by more than is borne, or whose output cannot be listed.
+func (s *Scheduler) nextTask(j *job, borne lag) (why purpose, lacking bool) {
 	var counted *task
 	var enough, referee, dispute, lagging bool
 	for _, t := range j.tasks {
@@ -174,47 +112,8 @@ func (j *job) awaitsLastWord() bool {
 
 // hedging reports whether the job needs another task only because one lags. Whatever its purpose, that comes out of the budget for hedges.
 func (s *Scheduler) hedging(j *job) bool {
-	_, lacking := s.lack(j, stuck)
+	_, lacking := s.nextTask(j, stuck)
 	return !lacking
-}
-
-// sample flips the coins for a task that has been sent. Until then nothing could give them away.
-func (s *Scheduler) sample(t *task) {
-	j := t.job
-	switch t.purpose {
-	case purposeFirst:
-		j.check, j.spot = s.flip(j.seg.checkRate()) || j.check, s.flip(spotRate) || j.spot
-	case purposeHedge:
-		// A second worker would show colluders that this is a hedge, and so that the first copy is unsampled.
-		j.spot = s.flip(j.hedgeRate()) || j.spot
-	case purposeCheck:
-		j.requireCheck()
-		j.spot = s.flip(pairSpotRate) || j.spot
-	default:
-		return
-	}
-	t.unsampled = !j.check && !j.spot && t.worker.probation == 0 && !s.suspects(t.worker)
-}
-
-func (seg *Segment) checkRate() float64 { return max(checkRate, float64(seg.CheckPercent)/100) }
-
-// hedgeRate is the chance that a referee runs a job whose hedge, or late result, could be listed.
-// One that is checked already has met its channel's rate.
-func (j *job) hedgeRate() float64 {
-	if j.check {
-		return checkRate + spotRate
-	}
-	return j.seg.checkRate() + spotRate
-}
-
-func (s *Scheduler) flip(rate float64) bool { return s.dice.Float64() < rate }
-
-// requireCheck lets no copy be listed on one worker's word.
-func (j *job) requireCheck() {
-	j.check = true
-	for _, t := range j.tasks {
-		t.unsampled = false
-	}
 }
 
 // giveUp ends a job that can have no output, and blames nobody for it. An accusation still needs its ruling.
@@ -222,7 +121,7 @@ func (s *Scheduler) giveUp(j *job) {
 	j.hopeless = true
 	for _, t := range j.tasks {
 		if !t.accused {
-			s.acquit(t)
+			s.checker.acquit(t)
 		}
 	}
 	s.close(j)
@@ -232,7 +131,7 @@ func (s *Scheduler) giveUp(j *job) {
 func (s *Scheduler) close(j *job) {
 	for _, t := range j.seg.failed {
 		if t.job == j {
-			s.void(t, v1.Tally_CAUSE_REFUSED)
+			s.payroll.void(t, v1.Tally_CAUSE_REFUSED)
 		}
 	}
 	for _, t := range slices.Backward(j.tasks) {
@@ -253,4 +152,12 @@ func (s *Scheduler) close(j *job) {
 // isStuck reports whether the job has running tasks, and all are far behind.
 func (j *job) isStuck() bool {
 	return j.has(func(t *task) bool { return t.state == running }) && !j.has(func(t *task) bool { return t.state == running && t.lag != stuck })
+}
+
+// dismiss gives up a job whose source has no well-formed output. Nobody can be convicted of it.
+func (s *Scheduler) dismiss(j *job) {
+	for _, t := range j.tasks {
+		s.checker.endDispute(t, true)
+	}
+	s.giveUp(j)
 }

@@ -19,6 +19,8 @@ func (s *Scheduler) isShort(p *part) bool {
 // full reports whether a part has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
 func (s *Scheduler) full(p *part) bool { return s.isShort(p) || s.now.Before(p.fullUntil) }
 
+func (s *Scheduler) openSegments() []*Segment { return s.segments }
+
 func (s *Scheduler) enqueue(seg *Segment) {
 	if !seg.queued {
 		seg.queued = true
@@ -35,7 +37,7 @@ func (s *Scheduler) pump() {
 			if started != slices.ContainsFunc(seg.allJobs, func(j *job) bool { return len(j.tasks) > 0 }) {
 				return false
 			}
-			s.dropStaleEvidence(seg)
+			s.checker.dropStaleEvidence(seg)
 			seg.queued = !s.fill(seg)
 			return !seg.queued
 		})

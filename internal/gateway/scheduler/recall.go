@@ -41,7 +41,7 @@ func (t *task) held() *Recalled {
 func (s *Scheduler) leaveUnanswered(t *task) {
 	ignored := t.recalled != nil && s.now.After(t.answerBy)
 	if t.recalled = cmp.Or(t.recalled, t.held()); ignored || t.recalled == nil {
-		s.void(t, v1.Tally_CAUSE_UNANSWERED)
+		s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 		return
 	}
 	s.unanswered = append(s.unanswered, t)
@@ -82,7 +82,7 @@ func (s *Scheduler) recall() {
 			t.recalledAt, t.answerBy, w.tasks[t.id], w.cancelled = s.now, s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.Owner, Recalled: t.recalled})
 		} else {
-			s.void(t, v1.Tally_CAUSE_UNANSWERED)
+			s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 		}
 		return true
 	})
@@ -97,7 +97,7 @@ func (s *Scheduler) forgetUnanswered() {
 			more = t.seg.bytes()
 		}
 		if i < len(s.unanswered) && (bytes+more > s.RecallMemory.Limit || t.seg.age(s.now) > recallFor) {
-			s.void(t, v1.Tally_CAUSE_UNANSWERED)
+			s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 			s.unanswered = slices.Delete(s.unanswered, i, i+1)
 		} else {
 			bytes, kept[t.seg] = bytes+more, true

@@ -49,7 +49,7 @@ func TestResultAfterItsListingIsNotPaidIfItsWorkerGivesNoMore(t *testing.T) {
 	holder.frozen = false
 	w.run(time.Minute)
 	require.Zero(t, w.stands(task.Pay)+w.standing(from))
-	require.Len(t, w.debts, 1, "it is still paid if 20 come in time within the hour")
+	require.Len(t, w.payroll.debts, 1, "it is still paid if 20 come in time within the hour")
 }
 
 func TestResultIsHandedInOnALaterLink(t *testing.T) {
@@ -111,7 +111,7 @@ func TestResultThatIsHandedInGetsANewTicketOnlyIfItsFirstIsVoid(t *testing.T) {
 		w.voidsPending, w.voidsLate = false, tooLate
 		w.run(2 * time.Second)
 		require.Equal(t, tooLate, w.standing(from) == 0)
-		require.Empty(t, w.debts)
+		require.Empty(t, w.payroll.debts)
 	}
 }
 

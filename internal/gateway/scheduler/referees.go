@@ -74,3 +74,15 @@ func (s *Scheduler) mistrial(t *task, cause work.Cause) {
 		j.mistrials++
 	}
 }
+
+// dropStuckDisputes cancels the disputes that a referee took and does not rule on, since each holds a source in memory.
+func (s *Scheduler) dropStuckDisputes(w *Worker) {
+	for _, a := range slices.Clone(w.attempts) {
+		if a.lag == stuck && a.seg.stage >= done && a.seg.age(s.now) > disputeFor {
+			for _, t := range slices.Clone(a.tasks) {
+				s.cancel(t)
+			}
+			s.checker.dropStaleEvidence(a.seg)
+		}
+	}
+}

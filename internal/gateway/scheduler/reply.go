@@ -11,12 +11,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
-	onTimePerLate = 20
-	// Other gateways can take a worker's room first, so a refusal for lack of it is only this share of a failure.
-	fullFailure = 1.0 / 16
-)
+// Other gateways can take a worker's room first, so a refusal for lack of it is only this share of a failure.
+const fullFailure = 1.0 / 16
 
 // An Output is a task's result, bound to its job by a valid receipt.
 type Output struct {
@@ -78,7 +74,7 @@ func (s *Scheduler) Delivered(w *Worker, id work.TaskID, out *Output) {
 		s.takeOnTime(t)
 	}
 	if t.output != nil {
-		s.compare(t)
+		s.checker.compare(t)
 	}
 	s.advance(t.seg)
 }
@@ -86,7 +82,7 @@ func (s *Scheduler) Delivered(w *Worker, id work.TaskID, out *Output) {
 func (s *Scheduler) takeFlawed(t *task) {
 	t.note("failed")
 	s.stop(t, flawed)
-	s.void(t, v1.Tally_CAUSE_REJECTED)
+	s.payroll.void(t, v1.Tally_CAUSE_REJECTED)
 	if t.worker.Referee {
 		t.output, t.job.tasks = nil, remove(t.job.tasks, t)
 		s.dismiss(t.job)
@@ -98,23 +94,7 @@ func (s *Scheduler) takeFlawed(t *task) {
 
 func (s *Scheduler) takeLate(t *task) {
 	t.state = late
-	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.gap
-	if mayBeCopy {
-		t.seg.possibleCopies = append(t.seg.possibleCopies, t)
-	}
-	switch w := t.worker; {
-	case !mayBeCopy:
-		w.onTime++
-	case w.onTime >= onTimePerLate:
-		w.onTime -= onTimePerLate
-	default:
-		s.owe(t, onTimePerLate)
-		return
-	}
-	if t.recalled != nil && t.pay == nil {
-		s.owe(t, 0)
-	}
-	if t.rescued && t.pay != nil {
+	if s.payroll.payLate(t) && t.rescued {
 		s.hedges -= rescueWorth // Both copies are paid after all.
 	}
 }
@@ -129,14 +109,10 @@ func (s *Scheduler) takeOnTime(t *task) {
 	if j == a.seg.jobs[0] {
 		s.learn(a)
 	}
-	if w.onTime++; len(a.tasks) == 0 && !a.lagged {
+	if w.countOnTime(); len(a.tasks) == 0 && !a.lagged {
 		s.succeed(w)
 	}
-	// A cheat that falls behind on purpose learns from what the gateway does about it. So its coins are flipped again.
-	if a.lagged && s.flip(j.hedgeRate()) {
-		j.spot, t.unsampled = true, false
-	}
-	t.unsampled = t.unsampled && !s.suspects(w)
+	s.checker.sampleDelivered(t)
 }
 
 // Declined takes a worker's word that a task will have no output.
@@ -150,7 +126,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	j := t.job
 	switch {
 	case t.state == cancelled:
-		s.void(t, v1.Tally_CAUSE_CANCELLED)
+		s.payroll.void(t, v1.Tally_CAUSE_CANCELLED)
 		if j.unheard {
 			s.enqueue(j.seg)
 		}
@@ -158,7 +134,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	case engineFailed && trusted:
 		j.seg.failed = append(j.seg.failed, t)
 	default:
-		s.void(t, v1.Tally_CAUSE_REFUSED)
+		s.payroll.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	if s.Counts.Declined++; engineFailed {
 		j.seg.Failure = cmp.Or(detail, "nothing")
@@ -176,7 +152,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 		s.fail(w, fullFailure)
 	case w.Referee && cause == work.BadSource:
 		j.bill.damaged = true
-		s.payForDamage(j)
+		s.payroll.payForDamage(j)
 		s.dismiss(j)
 	case w.Referee && engineFailed && j.engineFailures >= maxEngineFailures:
 		s.giveUp(j)
@@ -200,7 +176,7 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 func (s *Scheduler) Unsent(w *Worker, id work.TaskID) {
 	if t := w.answered(id); t != nil {
 		t.owed, t.job.tasks = false, remove(t.job.tasks, t)
-		s.void(t, v1.Tally_CAUSE_CANCELLED)
+		s.payroll.void(t, v1.Tally_CAUSE_CANCELLED)
 		s.stop(t, cancelled)
 		s.enqueue(t.seg)
 	}

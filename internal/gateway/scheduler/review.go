@@ -23,17 +23,10 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.hopeless = true
 			continue
 		}
-		t := j.accepted
-		checked := standard >= Checked || s.suspects(t.worker)
-		if checked {
-			j.requireCheck()
+		if maker := j.accepted.worker; maker.Banned {
+			convicts = append(convicts, maker)
 		}
-		j.disputed = j.disputed || standard == Refereed || seg.Docket != nil && seg.Docket.Failed(t.output.Receipt.Output)
-		unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
-		if t.worker.Banned {
-			convicts = append(convicts, t.worker)
-		}
-		if !t.worker.Referee && (j.disputed || t.worker.Banned || checked && !j.confirms(t) || unheard) {
+		if !s.checker.review(j, standard) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
@@ -51,4 +44,17 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 		s.advance(seg)
 	}
 	return takenBack
+}
+
+// review reports whether a job's accepted output may still be listed. If not, the job notes the check that it lacks.
+func (c *checker) review(j *job, standard Standard) bool {
+	t, docket := j.accepted, j.seg.Docket
+	needsCheck := standard >= Checked || c.suspects(t.worker)
+	if needsCheck {
+		j.requireCheck()
+	}
+	j.disputed = j.disputed || standard == Refereed || docket != nil && docket.Failed(t.output.Receipt.Output)
+	unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
+	inDoubt := j.disputed || t.worker.Banned || needsCheck && !j.confirms(t) || unheard
+	return t.worker.Referee || !inDoubt
 }

@@ -43,12 +43,14 @@ const (
 func (s *Scheduler) fill(seg *Segment) (full bool) {
 	for again := true; again; {
 		for _, j := range seg.jobs {
-			s.accept(j)
+			if !j.closed() && s.checker.accept(j) {
+				s.close(j)
+			}
 		}
 		var lacking [purposes][]*job
 		waits := false
 		for _, j := range seg.allJobs {
-			if why, ok := s.lack(j, keepingUp); ok {
+			if why, ok := s.nextTask(j, keepingUp); ok {
 				if s.hedging(j) && !s.mayHedge(j) || why == purposeDispute && j.mayBeProposed() {
 					waits = true
 					continue
@@ -255,7 +257,7 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 	if over := s.expectedWait(seg, w, added/max(1-used, leastLineShare)) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
-	if s.suspects(w) {
+	if s.checker.suspects(w) {
 		score += 0.5 // The segment would wait for its check too.
 	}
 	for _, a := range w.attempts {

@@ -81,7 +81,7 @@ func TestASegmentThatIsDoneIsTakenBackWhenItsMakerIsAccused(t *testing.T) {
 	w.unlisted = true
 	o := w.whole(0)
 	w.until(t, func() bool { return o.done })
-	w.accuse(&task{attempt: o.jobs[0].accepted.attempt})
+	w.checker.accuse(&task{attempt: o.jobs[0].accepted.attempt})
 	o.done = false
 	require.True(t, w.Review(o.Segment, Sampled))
 	w.until(t, func() bool { return o.done })
@@ -133,7 +133,7 @@ func TestAMereDoubtWaitsUntilItsOutputIsListed(t *testing.T) {
 	cheat.answer = lie
 	o := w.whole(0)
 	w.until(t, func() bool { return o.jobs[3].accepted != nil })
-	w.doubt(o.jobs[3].accepted)
+	w.checker.doubt(o.jobs[3].accepted)
 	w.run(3 * time.Second)
 	require.False(t, w.Review(o.Segment, Sampled))
 	require.False(t, cheat.Banned, "its check would have failed while its listing was on the way")
@@ -207,7 +207,7 @@ func TestAMereDoubtIsHeardThoughItsSegmentBecomesAGap(t *testing.T) {
 	cheat.answer = lie
 	o := w.whole(0)
 	w.until(t, func() bool { return o.jobs[3].accepted != nil })
-	w.doubt(o.jobs[3].accepted)
+	w.checker.doubt(o.jobs[3].accepted)
 	w.run(gapAfter)
 	w.Unlisted(o.Segment)
 	w.run(3 * time.Second)

@@ -3,6 +3,9 @@
 // A segment has a job for each rendition. An attempt sends the source to one worker, chunk by chunk, and has a task for
 // each job that the worker makes of it. A job gets more tasks when one is lost, falls behind, or must be checked.
 //
+// The Scheduler routes, hedges and trims. It asks its checker which jobs to check and which outputs to accept, and its
+// payroll for tickets. Neither of those knows of the other.
+//
 // A Scheduler waits for nothing. Its owner tells it the time, and then passes it events, one at a time.
 package scheduler
 
@@ -13,8 +16,6 @@ import (
 	"slices"
 	"time"
 
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -44,25 +45,6 @@ type Link interface {
 	Kbps() uint32
 }
 
-// A Payer pays for tasks.
-type Payer interface {
-	// Issue returns a ticket, which the caller signs as it sends it, or nil if the account has no book with room for it.
-	// Only a rerun is paid from the reserve.
-	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
-	// Void voids what a ticket has beyond the price that stands.
-	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)
-	// Charge tells the ledger who bears those of the tickets that are not void.
-	Charge(tickets []*work.Pay, charge v1.Book_Charge)
-	// Voided says what has become of the void of a whole ticket: the ledger has yet to answer, or it came too late.
-	Voided(t *ticket.Ticket) (pending, stands bool)
-	// SetAside keeps the price of these debts, and of no others, from being spent.
-	SetAside(debts []work.Debt)
-	// MayVoid reports whether that has been done for a debt, or a ticket with that draw can wait no longer.
-	MayVoid(d work.Debt, draw ticket.Round) bool
-	// Repay is Issue for a debt that is earned. If its account is dry, the network's fund is asked for the price.
-	Repay(d work.Debt) *work.Pay
-}
-
 // A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
 type Send struct {
 	Kind    transport.Kind
@@ -89,13 +71,20 @@ func (m Send) Stale() bool {
 	return a.unsent || m.Kind != work.KindCancel && a.over.Load()
 }
 
-// A Scheduler holds one gateway's segments and its view of its workers. It is not safe for concurrent use.
-type Scheduler struct {
-	payer Payer
+// An environment is what a Scheduler shares with its checker and its payroll.
+type environment struct {
+	now time.Time
 	// dice route and sample jobs, so they must be unpredictable to workers.
 	dice *rand.Rand
+}
 
-	now, freshUntil, sweptAt, plannedAt, pumpedAt time.Time
+// A Scheduler holds one gateway's segments and its view of its workers. It is not safe for concurrent use.
+type Scheduler struct {
+	environment
+	checker checker
+	payroll payroll
+
+	freshUntil, sweptAt, plannedAt, pumpedAt time.Time
 	// laggedAt is when the gateway last stalled, or read its messages late.
 	laggedAt time.Time
 	market   work.Market
@@ -109,9 +98,8 @@ type Scheduler struct {
 
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
-	// unanswered holds the tasks that a later link may answer, and debts the late results that await a ticket. Both are oldest first.
+	// unanswered holds the tasks that a later link may answer, oldest first.
 	unanswered []*task
-	debts      []debt
 	channels   map[string]*channel
 	// usualPace is that of all channels together.
 	usualPace pace
@@ -121,9 +109,6 @@ type Scheduler struct {
 	usualCapacity work.CPU
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
 	hedges, trials float64
-	disputes       int
-	// accused holds the workers that are party to a dispute on the ledger, from any gateway.
-	accused map[proof.Key]bool
 
 	planner
 	caps
@@ -142,11 +127,14 @@ type Counts struct {
 
 // New returns a scheduler that starts nothing until Fresh is called.
 func New(payer Payer, dice rand.Source) *Scheduler {
-	return &Scheduler{
-		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
+	s := &Scheduler{
+		environment: environment{dice: rand.New(dice)}, hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
 		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}},
 	}
+	s.checker = checker{environment: &s.environment, dispatcher: s, counts: &s.Counts}
+	s.payroll = payroll{environment: &s.environment, payer: payer}
+	return s
 }
 
 func (a *attempt) send(kind transport.Kind, head canon.Value, payload []byte) {
@@ -210,8 +198,8 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
 	s.recall()
-	s.payDebts(false)
-	s.coverDebts()
+	s.payroll.payDebts(false)
+	s.payroll.coverDebts(s.recallable())
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })

@@ -132,7 +132,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
 	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], check: seg.checksAll}
+		jobs[i] = job{seg: seg, profile: profile, bill: &bills[i], jobChecks: jobChecks{check: seg.checksAll}}
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
 	s.segments, seg.allJobs = append(s.segments, seg), slices.Clip(seg.jobs)
@@ -180,7 +180,7 @@ func (s *Scheduler) Abandon(seg *Segment) {
 // Damaged abandons a segment whose source the gateway itself cannot read, and pays for what its workers have had of it.
 func (s *Scheduler) Damaged(seg *Segment) {
 	for _, j := range seg.jobs {
-		s.payForDamage(j)
+		s.payroll.payForDamage(j)
 	}
 	s.Abandon(seg)
 }
@@ -194,7 +194,7 @@ func (s *Scheduler) Listed(seg *Segment) {
 // Unlisted says that the segment has become a gap. Nobody could fetch it, so all of its results are earned, whenever they come.
 func (s *Scheduler) Unlisted(seg *Segment) {
 	for _, t := range seg.possibleCopies {
-		s.countAsInTime(t)
+		s.payroll.countAsInTime(t)
 	}
 	seg.gap, seg.possibleCopies = true, nil
 }
@@ -222,7 +222,7 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
 		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
 		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.lossy())
-		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && (s.waitsFor(t) || t.job.lacksOnlyAnswers())
+		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && (s.checker.waitsFor(t) || t.job.lacksOnlyAnswers())
 		return mayDiffer || unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }
@@ -279,7 +279,7 @@ func (s *Scheduler) finish(seg *Segment) {
 		for _, t := range j.tasks {
 			// It owes a check that has run out of time. Otherwise a cheat on a late segment would risk nothing.
 			if t.state == delivered && !t.worker.Referee && j.accepted == nil && !j.hopeless {
-				s.doubt(t)
+				s.checker.doubt(t)
 			} else if t.doubted {
 				s.enqueue(seg)
 			}

@@ -14,14 +14,14 @@ func (j *job) hasUnanswered(match func(*task) bool) bool {
 }
 
 // waitsFor reports whether the answer to a cancel is likely to come before a referee's output would.
-func (s *Scheduler) waitsFor(t *task) bool {
+func (c *checker) waitsFor(t *task) bool {
 	w := t.worker
-	return (w.state == serving || w.state == silent && w.lossy()) && s.now.Before(s.awaitedUntil(t))
+	return (w.state == serving || w.state == silent && w.lossy()) && c.now.Before(c.awaitedUntil(t))
 }
 
-func (s *Scheduler) awaitedUntil(t *task) time.Time {
+func (c *checker) awaitedUntil(t *task) time.Time {
 	patience := answerGrace
-	if t.worker.onTrial() || t.seg.age(s.now) > settleAfter {
+	if t.worker.onTrial() || t.seg.age(c.now) > settleAfter {
 		patience = progressGrace + t.worker.roundTrip
 	}
 	return t.answerBy.Add(patience - cancelTimeout)
@@ -34,7 +34,7 @@ func (j *job) lacksOnlyAnswers() bool {
 
 // barsListing reports whether a copy's link must end, so that a listing can be proposed. Its worker can hand it in once that is decided.
 func (s *Scheduler) barsListing(t *task) bool {
-	return t.job.lacksOnlyAnswers() && t.job.hasUnanswered(func(o *task) bool { return o == t }) && s.overdue(t.worker, s.awaitedUntil(t))
+	return t.job.lacksOnlyAnswers() && t.job.hasUnanswered(func(o *task) bool { return o == t }) && s.overdue(t.worker, s.checker.awaitedUntil(t))
 }
 
 // withoutReferee has another operator confirm the jobs that no referee can take now, and reports whether there was one.

@@ -89,12 +89,8 @@ type Worker struct {
 
 	failures     float64
 	ejectedUntil time.Time
-	// onTime counts its results that came before their listings, less those that have paid for a late one.
-	// debts counts its own among the scheduler's.
-	onTime, debts int
-	probation     uint32
-	passed        uint32
-	accusations   int
+	workerPay
+	workerChecks
 	// A referee that has refused a dispute for lack of room is offered no other before disputesAfter.
 	disputesAfter time.Time
 	// wanted is the most that a segment has lately wanted of a referee, and counts until wantedUntil.
@@ -137,7 +133,7 @@ func (s *Scheduler) Disconnect(w *Worker) {
 	}
 	w.link, w.cancelled, w.congested = nil, nil, false
 	clear(w.tasks)
-	s.coverDebts()
+	s.payroll.coverDebts(s.recallable())
 }
 
 // Update applies a change on the ledger, or a referee's verdict. Only a new link changes a worker's engine.
@@ -347,5 +343,15 @@ func (s *Scheduler) reassign(w *Worker, outcome string) {
 	}
 	for _, a := range lost {
 		s.advance(a.seg)
+	}
+}
+
+// distrust takes a cheat's tasks away, and drops its unlisted outputs.
+func (s *Scheduler) distrust(w *Worker) {
+	s.reassign(w, "convicted")
+	for _, seg := range s.segments {
+		if seg.stage < done && s.checker.dropOutputs(seg, w) {
+			s.advance(seg)
+		}
 	}
 }
