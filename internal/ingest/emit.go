@@ -22,6 +22,9 @@ const (
 	// Its renditions are held in memory that all channels share.
 	maxLeadMs  = 60_000
 	maxSpeedMs = 1100
+	// An upload that is more than maxLateness late begins a backlog, whose rest waits its turn.
+	// So 6 s of video leave together at most, which any fleet that keeps up with real time lists in time.
+	maxLateness = 4 * time.Second
 	// A shorter segment counts as minCostMs.
 	minCostMs = 250
 	// A stream that was ahead has slowed down once a segment has been arriving for slowedAfter.
@@ -196,13 +199,11 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 
 // trailer starts a segment's 6 s.
 func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
-	now := time.Now()
-	ingested, unread := b.ingested(time.Duration(c.Ms) * time.Millisecond)
-	if b.realTime, b.lastCut = inRealTime(now.Sub(b.lastCut), time.Duration(c.Ms)*time.Millisecond), now; b.realTime {
-		b.due = ingested // Any lead that it had was a backlog.
-	}
+	now, length := time.Now(), time.Duration(c.Ms)*time.Millisecond
+	ingested, unread := b.ingested(length)
+	b.realTime, b.lastCut = inRealTime(now.Sub(b.lastCut), length), now
 	b.clock.end(c.Ms)
-	b.due = ingested.Add(max(0, b.due.Sub(ingested)) + time.Duration(max(c.Ms, minCostMs))*time.Millisecond)
+	b.due = ingested.Add(b.lead(ingested) + max(length, minCostMs*time.Millisecond))
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -213,6 +214,19 @@ func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	end := segment.Trailer{Ingested: ingested}
 	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}
 	return end
+}
+
+// lead returns how far a segment is ahead of its sender's schedule. A late upload has a negative lead,
+// which keeps the schedule where it was, so that the punctual upload behind it does not seem early.
+func (b *Broadcast) lead(ingested time.Time) time.Duration {
+	lead := b.due.Sub(ingested)
+	if b.realTime {
+		lead = min(lead, 0) // Any lead that it had was a backlog.
+	}
+	if isStream := b.upload.arrived.IsZero(); isStream || b.due.IsZero() {
+		return max(lead, 0)
+	}
+	return max(lead, -maxLateness)
 }
 
 // inRealTime reports whether media of some length took about that long to come.

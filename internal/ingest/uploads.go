@@ -51,7 +51,8 @@ func (s *Server) Join(ctx context.Context, r Request, broadcast playlist.Broadca
 		return nil, err
 	}
 	return s.begin(ctx, r, func(b *Broadcast) error {
-		b.broken = true // Its timestamps may have been shifted where it was cut before.
+		b.broken = true                     // Its timestamps may have been shifted where it was cut before.
+		b.due = r.Came.At.Add(-maxLateness) // Its next file may well be a late retry.
 		b.setOnAir(broadcast)
 		return nil
 	})
