@@ -29,6 +29,8 @@ type RecordingSettings struct {
 	Renditions *RecordedRenditions `protobuf:"bytes,2,opt,name=renditions,proto3" json:"renditions,omitempty"`
 	// A recording is deleted this long after its end. 0 keeps it for good.
 	RetentionDays *uint32 `protobuf:"varint,3,opt,name=retention_days,json=retentionDays,proto3,oneof" json:"retention_days,omitempty"`
+	// When automatic last became true. The ledger sets it, whatever a request says.
+	SinceUnixMs   int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +86,13 @@ func (x *RecordingSettings) GetRetentionDays() uint32 {
 	return 0
 }
 
+func (x *RecordingSettings) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
 // RecordedRenditions is a message so that an update can tell an empty list from none.
 type RecordedRenditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -135,13 +144,14 @@ var File_tombola_v1_recording_settings_proto protoreflect.FileDescriptor
 const file_tombola_v1_recording_settings_proto_rawDesc = "" +
 	"\n" +
 	"#tombola/v1/recording_settings.proto\x12\n" +
-	"tombola.v1\"\xc3\x01\n" +
+	"tombola.v1\"\xe7\x01\n" +
 	"\x11RecordingSettings\x12!\n" +
 	"\tautomatic\x18\x01 \x01(\bH\x00R\tautomatic\x88\x01\x01\x12>\n" +
 	"\n" +
 	"renditions\x18\x02 \x01(\v2\x1e.tombola.v1.RecordedRenditionsR\n" +
 	"renditions\x12*\n" +
-	"\x0eretention_days\x18\x03 \x01(\rH\x01R\rretentionDays\x88\x01\x01B\f\n" +
+	"\x0eretention_days\x18\x03 \x01(\rH\x01R\rretentionDays\x88\x01\x01\x12\"\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMsB\f\n" +
 	"\n" +
 	"_automaticB\x11\n" +
 	"\x0f_retention_days\"*\n" +

@@ -70,6 +70,7 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	}
 	if s.since(version6) {
 		c.CreationId = creationID(c.StreamKeyHash)
+		s.dateRecording(nil, c)
 	}
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
@@ -141,6 +142,7 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 				s.hooks.Ending(c.Name)
 			}
 		}
+		s.dateRecording(c, changed)
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {
 			s.countChange(inLogs4)

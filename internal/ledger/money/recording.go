@@ -56,6 +56,18 @@ func clearRecordedRenditions(current, asked *pb.ChannelSettings) {
 	}
 }
 
+// dateRecording notes when recording was turned on, so that a recorder knows which segments it should have.
+func (s *state) dateRecording(old, changed *pb.Channel) {
+	recording := changed.Settings.GetRecording()
+	if recording == nil {
+		return
+	}
+	recording.SinceUnixMs = old.GetSettings().GetRecording().GetSinceUnixMs()
+	if recording.GetAutomatic() && !IsRecorded(old.GetSettings()) {
+		recording.SinceUnixMs = s.now
+	}
+}
+
 // creationID comes from the first stream key, which is random. A count could be used again after a restore.
 func creationID(streamKeyHash []byte) uint64 {
 	sum := proof.Sum(streamKeyHash)
