@@ -14,10 +14,12 @@ const (
 	// RoleRun is the key that a gateway makes at each start, for tickets, seals and delegated sources.
 	RoleRun
 	RoleReferee
+	RoleIngest
+	RoleRecorder
 )
 
 func (r Role) String() string {
-	names := [...]string{"none", "admin", "ledger", "gateway", "gateway run", "referee"}
+	names := [...]string{"none", "admin", "ledger", "gateway", "gateway run", "referee", "ingest", "recorder"}
 	if int(r) >= len(names) {
 		return "unknown"
 	}
