@@ -41,6 +41,7 @@ func (f scenarioFlags) buildWrongClock(ctx context.Context, plan *scenario.Plan,
 
 type hostFlags struct {
 	Tombola  string `type:"path" placeholder:"FILE" help:"The tombola program. By default, the one beside this program."`
+	Next     string `type:"existingdir" placeholder:"DIR" help:"Both programs of the next release, for a scenario that upgrades."`
 	Profiles string `type:"path" placeholder:"DIR" help:"Save CPU and heap profiles and metrics of a gateway, the ledger nodes and a worker."`
 }
 
@@ -54,7 +55,7 @@ func (f hostFlags) open(dir string) (*lab.Host, error) {
 		return nil, fmt.Errorf("no tombola program: %w; build it beside this one, or name it with --tombola", err)
 	}
 	setup, err := lab.Open(dir, binary)
-	return &lab.Host{Setup: setup, Self: self, Profiles: f.Profiles}, err
+	return &lab.Host{Setup: setup, Self: self, Next: f.Next, Profiles: f.Profiles}, err
 }
 
 type runCommand struct {
@@ -68,6 +69,9 @@ func (c runCommand) Run(ctx context.Context) error {
 	resolved, plan, err := c.resolve()
 	if err != nil {
 		return err
+	}
+	if plan.Has(scenario.Upgrade) && c.Next == "" {
+		return errors.New("this scenario upgrades nodes; name the folder of the next release's programs with --next")
 	}
 	if !network.Isolated() && lab.WantsNamespace(ctx, plan) {
 		return network.Isolate(ctx)

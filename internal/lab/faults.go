@@ -39,6 +39,10 @@ func (h *Host) injectFaults(ctx context.Context) error {
 			faults.Go(func() error { return h.cut(ctx, f) })
 			continue
 		}
+		if f.Do == scenario.Finalize {
+			faults.Go(func() error { return h.finalize(ctx) })
+			continue
+		}
 		for _, name := range f.Nodes {
 			faults.Go(func() error {
 				if name == scenario.MoneyLeader {
@@ -83,6 +87,9 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	defer n.faulted.Unlock()
 	if h.noteCrash(n) {
 		return nil
+	}
+	if f.Do == scenario.Upgrade || f.Do == scenario.Downgrade {
+		n.Binary, f.Do = h.programFor(n, f.Do), scenario.Stop
 	}
 	e := &record.Fault{Node: n.Name, Do: string(f.Do), Began: h.clock.Now()}
 	if n.Role == cluster.Ledger || n.Role == cluster.Gateway {

@@ -38,6 +38,8 @@ type Host struct {
 	Start time.Time
 	// Self is the tombola-lab program.
 	Self string
+	// Next, if set, is a folder with both programs of the next release.
+	Next string
 	// Profiles, if set, is a folder for CPU and heap profiles.
 	Profiles string
 

@@ -201,6 +201,9 @@ const (
 	Wipe       Action = "wipe"
 	OldDisk    Action = "old-disk"
 	WrongClock Action = "wrong-clock"
+	Upgrade    Action = "upgrade"
+	Downgrade  Action = "downgrade"
+	Finalize   Action = "finalize"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize}
