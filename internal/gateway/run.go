@@ -16,7 +16,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
-	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
@@ -129,11 +128,7 @@ func (g *gateway) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", g.uploads)
 	mux.Handle("/push/", httppush.New(g.intake, &g.Pipeline))
-	mux.Handle("/hls/", &hls.Handler{
-		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, Turn: g.readers.Turn,
-		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
-		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
-	})
+	g.playback().Mount(mux)
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/verify"
@@ -71,7 +72,11 @@ type cdn func(path string, body []byte, fetch func(path string) []byte) []byte
 
 func serve(t *testing.T, alter cdn) string {
 	b := newBroadcast()
-	gateway := http.Handler(&hls.Handler{Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Turn: func(*http.Request, string, int) error { return nil }})
+	gateway := http.Handler(&viewers.Router{
+		Routes:    map[string]viewers.Route{"hls": &hls.Handler{Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }}},
+		Authorise: func(context.Context, viewers.Subject, string) error { return nil },
+		Turn:      func(*http.Request, string, int) error { return nil },
+	})
 	fetch := func(path string) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()
 		gateway.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))

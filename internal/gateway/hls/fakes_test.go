@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -23,7 +24,8 @@ type origin struct {
 	busy    bool
 	lent    int
 	blobs   map[proof.Hash][]byte
-	handler http.Handler
+	route   *Handler
+	handler *viewers.Router
 }
 
 func newOrigin() *origin {
@@ -34,8 +36,10 @@ func newOrigin() *origin {
 
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
-	o.handler = &Handler{
-		Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" },
+	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
+	o.handler = &viewers.Router{
+		Routes:    map[string]viewers.Route{"hls": o.route},
+		Authorise: func(context.Context, viewers.Subject, string) error { return nil },
 		Turn: func(_ *http.Request, _ string, bytes int) error {
 			if o.busy && bytes > 0 {
 				return errors.New("no CPU")

@@ -4,12 +4,13 @@ package hls
 import (
 	"context"
 	"errors"
-	"net/http"
+	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -39,14 +40,12 @@ type Bytes interface {
 	Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error)
 }
 
-// A Handler serves all paths under /hls/.
+// A Handler is the route for /hls/.
 type Handler struct {
 	Playlists Playlists
 	Bytes     Bytes
 	// Known keeps requests for made-up channels away from the ledger.
 	Known func(ctx context.Context, channel string) bool
-	// Turn returns when there is CPU for an answer of this size.
-	Turn func(r *http.Request, channel string, bytes int) error
 	// AwaitGroup waits while no gateway can read the channel's playlist, and reports whether this one should try again.
 	AwaitGroup func(ctx context.Context, channel string) bool
 	// MaxHeld is how many requests may wait so.
@@ -56,35 +55,27 @@ type Handler struct {
 	held  atomic.Int64
 }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.ProtoMajor == 2 {
-		_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
+// Subject takes a channel's name.
+func (h *Handler) Subject(ctx context.Context, name string) (viewers.Subject, error) {
+	if !h.Known(ctx, name) {
+		return viewers.Subject{}, viewers.ErrNoChannel
 	}
-	if !admit(w, r) {
-		return
+	return viewers.Subject{Channel: name}, nil
+}
+
+// Serve sends a playlist, a segment or a proof.
+func (h *Handler) Serve(r *viewers.Request) error {
+	extension := path.Ext(r.File)
+	name := strings.TrimSuffix(r.File, extension)
+	switch extension {
+	case ".m3u8":
+		return h.servePlaylist(r, r.Name, name)
+	case ".ts":
+		return h.serveSegment(r, r.Name, name)
+	case ".proof":
+		return h.serveProof(r, r.Name, name)
 	}
-	channel, file, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/hls/"), "/")
-	var err error
-	if !plainPath(r) {
-		err = errOddPath
-	} else if !h.Known(r.Context(), channel) {
-		err = errNoChannel
-	} else if name, ok := strings.CutSuffix(file, ".m3u8"); ok {
-		err = h.servePlaylist(w, r, channel, name)
-	} else if name, ok := strings.CutSuffix(file, ".ts"); ok {
-		err = h.serveSegment(w, r, channel, name)
-	} else if name, ok := strings.CutSuffix(file, ".proof"); ok {
-		err = h.serveProof(w, r, channel, name)
-	} else {
-		err = errNoFile
-	}
-	if err == nil {
-		return
-	}
-	if r.Context().Err() != nil || !errors.Is(err, errBusy) && h.Turn(r, channel, 0) != nil {
-		panic(http.ErrAbortHandler) // The viewer has left, and even an empty answer would cost a write.
-	}
-	refuse(w, err)
+	return viewers.ErrNoFile
 }
 
 // read returns the channel's page as of some moment after the call.
@@ -103,7 +94,7 @@ func (h *Handler) read(ctx context.Context, channel string, wait *proof.Position
 	if errors.Is(err, playlist.ErrUnknownChannel) {
 		return nil, errOffAir
 	} else if err != nil {
-		return nil, errNotCurrent
+		return nil, viewers.ErrNotCurrent
 	}
 	p := h.pages.of(channel, view)
 	if wait != nil && !p.satisfies(*wait) {
@@ -118,19 +109,19 @@ func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel s
 	return h.Playlists.Read(ctx, channel, wait)
 }
 
-func (h *Handler) servePlaylist(w http.ResponseWriter, r *http.Request, channel, name string) error {
+func (h *Handler) servePlaylist(r *viewers.Request, channel, name string) error {
 	name, form := cutForm(name)
 	if name != "index" {
-		return h.serveMedia(w, r, channel, name, form)
+		return h.serveMedia(r, channel, name, form)
 	}
 	if form == standard {
-		w.Header()["Vary"] = formHeader
-		form = formFor(r)
+		r.ResponseHeader()["Vary"] = formHeader
+		form = formFor(r.Request)
 	}
-	return h.serveMultivariant(w, r, channel, form)
+	return h.serveMultivariant(r, channel, form)
 }
 
-func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string, form form) error {
+func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form form) error {
 	p, err := h.readThroughOutage(r.Context(), channel)
 	if err == nil && p.multivariant[form]() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
@@ -146,10 +137,10 @@ func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, chan
 	if text == nil {
 		return errOffAir
 	}
-	return h.sendPlaylist(w, r, channel, livePlaylist, text)
+	return r.Send(viewers.Answer{Kind: viewers.LivePlaylist, Public: true, Body: text})
 }
 
-func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string, form form) error {
+func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form form) error {
 	wait, err := blockingPosition(r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -181,21 +172,21 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	if rung < 0 {
 		return errNoRendition
 	}
-	kind := livePlaylist
+	kind := viewers.LivePlaylist
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist
 	} else if form == chromium {
 		kind = chromiumPlaylist
 	}
-	return h.sendPlaylist(w, r, channel, kind, p.media[form][rung]())
+	return r.Send(viewers.Answer{Kind: kind, Public: true, Body: p.media[form][rung]()})
 }
 
-func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {
+func (h *Handler) serveSegment(r *viewers.Request, channel, name string) error {
 	rendition, name, _ := strings.Cut(name, "/")
 	number, digest, _ := strings.Cut(name, "-")
 	var hash proof.Hash
 	if hash.UnmarshalText([]byte(digest)) != nil {
-		return errNoFile
+		return viewers.ErrNoFile
 	}
 	entry, err := h.entry(r.Context(), channel, number)
 	if err != nil {
@@ -205,22 +196,22 @@ func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, 
 	if listed == nil || listed.Hash != hash {
 		return errNoSegment
 	}
-	return h.serveBlob(w, r, segment, channel, entry, hash, int(listed.Bytes))
+	return h.serveBlob(r, viewers.Segment, channel, entry, hash, int(listed.Bytes))
 }
 
-func (h *Handler) serveProof(w http.ResponseWriter, r *http.Request, channel, number string) error {
+func (h *Handler) serveProof(r *viewers.Request, channel, number string) error {
 	entry, err := h.entry(r.Context(), channel, number)
 	if err != nil {
 		return err
 	}
-	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof, proofBytes)
+	return h.serveBlob(r, viewers.Proof, channel, entry, entry.Proof, proofBytes)
 }
 
 // entry finds a position that is listed or was lately. A decision is final, so an old page serves as well as a current one.
 func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.Entry, error) {
 	n, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
-		return nil, errNoFile
+		return nil, viewers.ErrNoFile
 	}
 	position := proof.Position(n)
 	p := h.pages.last(channel)
@@ -236,17 +227,14 @@ func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.
 }
 
 // serveBlob borrows the bytes only in its turn. The store would take a viewer who waits for one who does not read.
-func (h *Handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
-	if err := h.awaitTurn(r, channel, size); err != nil {
+func (h *Handler) serveBlob(r *viewers.Request, kind *viewers.Kind, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
+	if err := r.AwaitTurn(size); err != nil {
 		return err
 	}
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(sendLimit))
-	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, func() { _ = control.SetWriteDeadline(time.Now()) })
+	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, r.LimitSending())
 	if err == nil {
 		defer done()
-		send(w, r, kind, data, &hash)
-		return nil
+		return r.Send(viewers.Answer{Kind: kind, Public: true, Body: data, Hash: &hash})
 	}
 	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
 	if p, err := h.read(r.Context(), channel, nil); err == nil && entry.Position < p.view.First {

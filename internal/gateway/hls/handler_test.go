@@ -213,7 +213,7 @@ func TestAViewerHoldsNoBytesWhileItWaitsForItsTurn(t *testing.T) {
 	o := newOrigin()
 	o.show(playlist.View{Entries: o.entries(0, 1)})
 	var asked []int
-	o.handler.(*Handler).Turn = func(_ *http.Request, _ string, bytes int) error {
+	o.handler.Turn = func(_ *http.Request, _ string, bytes int) error {
 		require.Zero(t, o.lent)
 		asked = append(asked, bytes)
 		return nil

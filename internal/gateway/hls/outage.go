@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 )
 
 var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
@@ -16,7 +18,7 @@ var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
 // or MaxHeld requests wait already.
 func (h *Handler) readThroughOutage(ctx context.Context, channel string) (*page, error) {
 	p, err := h.read(ctx, channel, nil)
-	if !errors.Is(err, errNotCurrent) {
+	if !errors.Is(err, viewers.ErrNotCurrent) {
 		return p, err
 	}
 	defer h.held.Add(-1)
@@ -25,7 +27,7 @@ func (h *Handler) readThroughOutage(ctx context.Context, channel string) (*page,
 	}
 	heldReads.Inc()
 	defer heldReads.Dec()
-	for errors.Is(err, errNotCurrent) && h.AwaitGroup(ctx, channel) {
+	for errors.Is(err, viewers.ErrNotCurrent) && h.AwaitGroup(ctx, channel) {
 		p, err = h.read(ctx, channel, nil)
 	}
 	return p, err

@@ -23,7 +23,7 @@ type outage struct {
 
 func newOutage(t *testing.T, maxHeld int) *outage {
 	o := &outage{origin: newOrigin(), over: make(chan struct{})}
-	h := o.handler.(*Handler)
+	h := o.route
 	h.MaxHeld, h.AwaitGroup = maxHeld, func(ctx context.Context, _ string) bool {
 		select {
 		case <-o.over:
@@ -62,7 +62,7 @@ func TestReadsWaitOutAnOutageAndGetWhatWasListedMeanwhile(t *testing.T) {
 		require.Contains(t, (<-media).Body.String(), segmentPath(3, "240p"))
 		require.Equal(t, http.StatusOK, (<-index).Code)
 		require.Equal(t, content(3, "240p"), (<-segment).Body.Bytes())
-		require.Zero(t, o.handler.(*Handler).held.Load())
+		require.Zero(t, o.route.held.Load())
 	})
 }
 

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
@@ -9,18 +8,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A cache may file an answer under its own reading of a URL, with escapes undone or letter case ignored, and give it to every viewer.
-// So an answer that can be kept is given only for the spelling that all readers take alike.
-
-// plainPath reports whether a path has only the characters that gateways put in one, with none escaped.
-func plainPath(r *http.Request) bool {
-	return r.URL.RawPath == "" && !strings.ContainsFunc(r.URL.Path, func(c rune) bool {
-		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("/._-", c)
-	})
-}
-
 // blockingPosition returns the media sequence number that a query asks to wait for, if any.
-// A CDN's own parameters are no concern of ours, even if malformed.
+// It takes only the spelling that all caches read alike. A CDN's own parameters are no concern of ours, even if malformed.
 func blockingPosition(rawQuery string) (*proof.Position, error) {
 	const directive = "_HLS_msn"
 	var number string

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
+)
+
+// playback returns the router of all that viewers fetch.
+func (g *gateway) playback() *viewers.Router {
+	live := &hls.Handler{
+		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist,
+		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
+		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
+	}
+	routes := map[string]viewers.Route{"hls": live}
+	return &viewers.Router{Routes: routes, Authorise: withoutTokens, Turn: g.readers.Turn}
+}
+
+// withoutTokens is for a network that has no signing keys, in which every channel is public.
+func withoutTokens(_ context.Context, _ viewers.Subject, token string) error {
+	if token != "" {
+		return viewers.ErrNoFile
+	}
+	return nil
+}

@@ -1,0 +1,126 @@
+package viewers
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// sendLimit frees the bytes that a viewer who stopped reading would pin.
+const sendLimit = time.Minute
+
+var (
+	everything = []string{"*"}
+	noSniff    = []string{"nosniff"}
+)
+
+// A Request is for /ROUTE/Name/File. A route sees it only once it is authorised.
+// Its URL may hold a token, so never log that.
+type Request struct {
+	*http.Request
+	Name, File string
+	Subject    Subject
+
+	router  *Router
+	w       http.ResponseWriter
+	token   string
+	hadTurn bool
+}
+
+// An Answer is what a route sends.
+type Answer struct {
+	Kind *Kind
+	// Public says that nothing in it was listed while the channel was private. Any other answer needs a token,
+	// whatever this gateway believes of the channel, since its copy of the ledger may be behind.
+	Public bool
+	Body   []byte
+	// Hash, if set, lets the body be asked for in part, or on a condition.
+	Hash *proof.Hash
+	// Stream, if set, writes a body that is too large to hold. If it fails, the response is cut off.
+	Stream func(io.Writer) error
+}
+
+// HasToken reports whether the viewer has a valid token, and so may have answers that are not public.
+func (r *Request) HasToken() bool { return r.token != "" }
+
+// ResponseHeader is for headers such as Vary. Send sets those of type and caching.
+func (r *Request) ResponseHeader() http.Header { return r.w.Header() }
+
+// AwaitTurn returns when there is CPU for an answer of this size. Send calls it if the route has not.
+func (r *Request) AwaitTurn(bytes int) error {
+	if r.Method == http.MethodHead {
+		bytes = 0
+	}
+	if r.router.Turn(r.Request, r.Subject.Channel, bytes) != nil {
+		return errBusy
+	}
+	r.hadTurn = true
+	return nil
+}
+
+// LimitSending gives the viewer a minute to read an answer that pins memory. The function that it returns ends that minute at once.
+func (r *Request) LimitSending() (cut func()) {
+	control := http.NewResponseController(r.w)
+	_ = control.SetWriteDeadline(time.Now().Add(sendLimit))
+	return func() { _ = control.SetWriteDeadline(time.Now()) }
+}
+
+// Send writes an answer. If it returns an error it has written nothing.
+func (r *Request) Send(a Answer) error {
+	if !a.Public && !r.HasToken() {
+		return ErrNoToken
+	}
+	if !r.hadTurn {
+		if err := r.AwaitTurn(len(a.Body)); err != nil {
+			return err
+		}
+	}
+	a.Kind.served.Inc()
+	header := r.w.Header()
+	header["Content-Type"], header["X-Content-Type-Options"] = a.Kind.contentType, noSniff
+	r.setCaching(a.Kind.caching)
+	if a.Stream != nil {
+		if r.Method != http.MethodHead && a.Stream(r.w) != nil {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
+	if a.Hash != nil {
+		header["Etag"], header["Accept-Ranges"] = []string{`"` + a.Hash.String() + `"`}, []string{"bytes"}
+		if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
+			http.ServeContent(r.w, r.Request, "", time.Time{}, bytes.NewReader(a.Body))
+			return nil
+		}
+	}
+	if a.Kind == Segment && !r.HasToken() { // ServeContent would leave it on a refusal, which caches would then keep.
+		header["Expires"] = []string{time.Now().Add(segmentLife).UTC().Format(http.TimeFormat)}
+	}
+	if header["Content-Length"] = []string{strconv.Itoa(len(a.Body))}; r.Method != http.MethodHead {
+		_, _ = r.w.Write(a.Body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.
+	}
+	return nil
+}
+
+// admit sets the headers of every response, and answers methods other than GET and HEAD.
+func (r *Request) admit() bool {
+	header := r.w.Header()
+	header["Access-Control-Allow-Origin"] = everything
+	header["Access-Control-Expose-Headers"] = everything
+	if r.Method == http.MethodGet || r.Method == http.MethodHead {
+		return true
+	}
+	header.Set("Allow", "GET, HEAD, OPTIONS")
+	if r.Method != http.MethodOptions {
+		r.refuse(errMethod)
+		return false
+	}
+	header["Access-Control-Allow-Headers"] = everything
+	header.Set("Access-Control-Allow-Methods", "GET, HEAD")
+	header.Set("Access-Control-Max-Age", "86400")
+	r.w.WriteHeader(http.StatusNoContent)
+	return false
+}

@@ -1,0 +1,98 @@
+// Package viewers is the one way from a viewer's request to any video. Its router authorises the request
+// and writes the answer. A route has no other way to answer, so it cannot forget either step.
+package viewers
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+)
+
+// TokenPrefix begins the path of a request with a playback token: /t/TOKEN/hls/news/index.m3u8.
+// Relative URLs then carry the token, in any player.
+const TokenPrefix = "/t/"
+
+// A Subject says whose video a path names.
+type Subject struct {
+	Channel string
+	// Recording is the ID of one of its recordings or clips, and empty for the live channel.
+	Recording string
+}
+
+// A Route serves the paths /ROUTE/NAME/FILE. An error that is no Refusal is shown as ErrNotCurrent.
+type Route interface {
+	// Subject runs before the viewer is authorised.
+	Subject(ctx context.Context, name string) (Subject, error)
+	// Serve answers by r.Send, or returns an error.
+	Serve(r *Request) error
+}
+
+// A Router serves all routes, with and without a token.
+type Router struct {
+	// Routes has each by the first part of its paths, such as "hls".
+	Routes map[string]Route
+	// Authorise refuses a token that is not valid for the subject, and an empty one if the channel is private.
+	Authorise func(ctx context.Context, subject Subject, token string) error
+	// Turn returns when there is CPU for an answer of this size.
+	Turn func(r *http.Request, channel string, bytes int) error
+}
+
+// Mount adds the router's paths to a mux.
+func (router *Router) Mount(mux *http.ServeMux) {
+	mux.Handle(TokenPrefix, router)
+	for name := range router.Routes {
+		mux.Handle("/"+name+"/", router)
+	}
+}
+
+func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
+	r := &Request{Request: httpRequest, router: router, w: w}
+	if r.ProtoMajor == 2 {
+		_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
+	}
+	if !r.admit() {
+		return
+	}
+	err := router.serve(r)
+	if err == nil {
+		return
+	}
+	if r.Context().Err() != nil || !errors.Is(err, errBusy) && r.AwaitTurn(0) != nil {
+		panic(http.ErrAbortHandler) // The viewer has left, and even an empty answer would cost a write.
+	}
+	r.refuse(err)
+}
+
+func (router *Router) serve(r *Request) error {
+	path := strings.TrimPrefix(r.URL.Path, "/")
+	if rest, ok := strings.CutPrefix(r.URL.Path, TokenPrefix); ok {
+		r.token, path, _ = strings.Cut(rest, "/")
+	}
+	if r.URL.RawPath != "" || !plainPath(path) {
+		return errOddPath
+	}
+	routeName, path, _ := strings.Cut(path, "/")
+	r.Name, r.File, _ = strings.Cut(path, "/")
+	route := router.Routes[routeName]
+	if route == nil {
+		return ErrNoFile
+	}
+	var err error
+	if r.Subject, err = route.Subject(r.Context(), r.Name); err != nil {
+		return err
+	}
+	if err := router.Authorise(r.Context(), r.Subject, r.token); err != nil {
+		return err
+	}
+	return route.Serve(r)
+}
+
+// plainPath reports whether a path has only the characters that gateways put in one.
+// A cache may file an answer under its own reading of a URL, with escapes undone or letter case ignored, and give it to every viewer.
+// So an answer that can be kept is given only for the spelling that all readers take alike.
+func plainPath(path string) bool {
+	return !strings.ContainsFunc(path, func(c rune) bool {
+		return (c < 'a' || c > 'z') && (c < '0' || c > '9') && !strings.ContainsRune("/._-", c)
+	})
+}
