@@ -1,0 +1,126 @@
+package recording
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/s3blob"
+)
+
+const idleConnections = 256
+
+// openS3 uses only the key and the region that it is given. It asks no file, variable or metadata service for others.
+func openS3(u *url.URL, key Credentials) (*Store, error) {
+	query := u.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("the URL has the parameter %q; it takes only endpoint and region", name)
+		}
+	}
+	if u.Host == "" {
+		return nil, errors.New("the URL names no bucket; write s3://BUCKET")
+	}
+	if key.AccessKey == "" || key.SecretKey == "" {
+		return nil, errors.New("an S3 store needs access_key and secret_key")
+	}
+	options := s3.Options{
+		Region:      cmp.Or(query.Get("region"), "us-east-1"),
+		Credentials: credentials.NewStaticCredentialsProvider(key.AccessKey, key.SecretKey, ""),
+		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns, t.MaxIdleConnsPerHost = idleConnections, idleConnections
+		}),
+		// Many services lack the newer checksums. TLS guards a request's bytes, or else their signed hash does.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+	}
+	if endpoint := query.Get("endpoint"); endpoint != "" {
+		if !strings.HasPrefix(endpoint, "http://") && !strings.HasPrefix(endpoint, "https://") {
+			return nil, fmt.Errorf("the endpoint %q must begin with https:// or http://", endpoint)
+		}
+		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
+	}
+	client := s3.New(options)
+	bucket, err := s3blob.OpenBucket(context.Background(), client, u.Host, nil)
+	if err != nil {
+		return nil, err
+	}
+	prefix := strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")
+	create := func(ctx context.Context, key string, parts [][]byte) error {
+		return createObject(ctx, client, u.Host, prefix+key, parts)
+	}
+	return &Store{Bucket: blob.PrefixedBucket(bucket, prefix), Create: create}, nil
+}
+
+// createObject makes one request. s3blob would copy the bytes, and send a large pack in several requests, each of which is billed.
+func createObject(ctx context.Context, client *s3.Client, bucket, key string, parts [][]byte) error {
+	body, size := &partsReader{parts: parts}, int64(0)
+	defer body.release()
+	for _, part := range parts {
+		size += int64(len(part))
+	}
+	_, err := client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &bucket, Key: &key, Body: io.NewSectionReader(body, 0, size), ContentLength: &size, IfNoneMatch: new("*"),
+	}, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	if statusOf(err) == http.StatusPreconditionFailed {
+		return ErrExists
+	}
+	return err
+}
+
+// A partsReader reads some pieces as one.
+type partsReader struct {
+	mu    sync.Mutex
+	parts [][]byte
+}
+
+func (r *partsReader) ReadAt(p []byte, offset int64) (n int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, part := range r.parts {
+		skipped := min(offset, int64(len(part)))
+		offset -= skipped
+		if n += copy(p[n:], part[skipped:]); n == len(p) {
+			return n, nil
+		}
+	}
+	return n, io.EOF
+}
+
+// release ends all reading. net/http may go on sending a request after it has returned an answer or an error.
+func (r *partsReader) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.parts = nil
+}
+
+func statusOf(err error) int {
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
+		return response.HTTPStatusCode()
+	}
+	return 0
+}
+
+// explainS3 names the setting that a refusal points to.
+func explainS3(err error) error {
+	switch statusOf(err) {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return MisconfiguredError{fmt.Errorf("it refuses the key; check access_key and secret_key, and that they may read, write, list and delete: %w", err)}
+	case http.StatusNotFound:
+		return MisconfiguredError{fmt.Errorf("there is no such bucket: %w", err)}
+	case http.StatusMovedPermanently, http.StatusBadRequest:
+		return MisconfiguredError{fmt.Errorf("it refuses the request; check the URL's bucket, region and endpoint: %w", err)}
+	}
+	return err
+}
