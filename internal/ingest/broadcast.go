@@ -87,6 +87,11 @@ type Broadcast struct {
 	// trouble is the newest cause that the encoder has not been told of.
 	trouble atomic.Pointer[error]
 
+	// reported is nil unless the ledger is told of its encoder.
+	reported *reported
+	activity activity
+	standby  standbyState
+
 	unanswered Unanswered
 	restarting sync.Mutex
 
@@ -143,7 +148,12 @@ func (s *Server) begin(ctx context.Context, r Request, prepare func(*Broadcast) 
 		}
 	})
 	b.cutter, b.lastCut = b.newCutter(), time.Now()
-	b.rivalled = !b.onAir && b.hasRival()
+	b.reported = s.startReports(b)
+	if r.Backup && b.reported != nil {
+		b.standBy()
+	} else {
+		b.rivalled = !b.onAir && b.hasRival()
+	}
 	return b, nil
 }
 
@@ -170,7 +180,11 @@ func (b *Broadcast) TakeTrouble() error {
 
 // Add takes the stream's next frame. Call it inside Feed.
 func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
-	return b.cutter.Add(codec, frame)
+	b.activity.gotFrame.Store(true)
+	if err := b.cutter.Add(codec, frame); err != nil {
+		return err
+	}
+	return b.changeRole()
 }
 
 // Expect says which tracks the stream has declared so far. Call it inside Feed, before Add.
@@ -202,9 +216,19 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 		}
 		return b.growing.stream.Room()
 	}
-	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
-	cutter.OnLate = func(audio bool) { b.server.Report(b.channel, lateTrack(audio)) }
-	cutter.OnTally = func(t segmenter.Tally) { b.server.Troubles.Frames.add(b.channel, t) }
+	// The channel's health describes what its viewers get, so a standby's stream is left out.
+	report := func(cause error) {
+		if !b.standby.active.Load() {
+			b.server.Report(b.channel, cause)
+		}
+	}
+	cutter.OnDamage = func() { report(ErrDamage) }
+	cutter.OnLate = func(audio bool) { report(lateTrack(audio)) }
+	cutter.OnTally = func(t segmenter.Tally) {
+		if !b.standby.active.Load() {
+			b.server.Troubles.Frames.add(b.channel, t)
+		}
+	}
 	cutter.TracksOnAir = b.tracksOnAir
 	return cutter
 }
@@ -224,12 +248,13 @@ func Malformed(err error) error {
 }
 
 // Finish submits what is left of a stopped broadcast, waits for it, and returns why it stopped.
-// Only an encoder that finished closes the playlist. Any other may be back.
+// Only an encoder that finished closes the playlist, unless a standby goes on. Any other may be back.
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
 	var unflushed error
 	finished := errors.Is(cause, ErrFinished)
-	if !b.onAir {
+	b.stepDownIfDisplaced()
+	if !b.onAir && !b.standby.active.Load() {
 		b.request.Gone = !finished && !errors.Is(cause, ErrUnavailable)
 	}
 	switch {
@@ -246,13 +271,12 @@ func (b *Broadcast) Finish() error {
 	b.idle.Stop()
 
 	s := b.server
-	s.mu.Lock()
-	if s.onAir[b.channel] == b {
-		delete(s.onAir, b.channel)
-	}
-	s.mu.Unlock()
+	s.forget(b)
+	b.endStandby()
 
-	switch {
+	switch relieved := b.signOff(finished); {
+	case relieved:
+		cause = nil
 	case !b.onAir && finished:
 		cause = cmp.Or(b.startRefused, unflushed, undecodable, b.dropped)
 	case finished:
@@ -283,6 +307,15 @@ func (b *Broadcast) Finish() error {
 		s.Troubles.note(b.channel, cause, "broadcast broke off", "protocol", b.request.Protocol, "remote", b.request.Remote)
 	}
 	return cause
+}
+
+// forget notes that a broadcast is no longer on air.
+func (s *Server) forget(b *Broadcast) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.onAir[b.channel] == b {
+		delete(s.onAir, b.channel)
+	}
 }
 
 // Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.

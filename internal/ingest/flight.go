@@ -233,8 +233,7 @@ func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 	case src.Broadcast != b.current.Number:
 		return false
 	case f.fatal(err):
-		b.tell(err)
-		b.stop(err)
+		b.refuse(src.Broadcast, err)
 		return false
 	case f.Opened:
 	case !f.noted && src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):

@@ -41,6 +41,8 @@ type Request struct {
 	StreamKey string
 	Protocol  string
 	Remote    string
+	// Backup says that the encoder came by a backup URL.
+	Backup bool
 	// Channel is set by Server.Admit, once the key is known to be good.
 	Channel string
 	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.
@@ -72,6 +74,8 @@ type Start struct {
 	// Unread is how long the first segment may have lain unread. First is its first chunk, if that has been cut.
 	Unread time.Duration
 	First  *segmenter.Chunk
+	// Switch says why the encoder goes on air.
+	Switch playlist.Switch
 }
 
 // A Segment is a source on its way to a playlist.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
 
@@ -24,6 +25,10 @@ type Server struct {
 	Successors Successors
 	// Slept, if set likewise, returns for how long the process has not been running: in all, and within its last second awake.
 	Slept func() (total, lately time.Duration)
+	// ReportEncoders, if set likewise, takes reports to the playlist groups' leaders. Calls may overlap. Without it, no encoder is a standby.
+	ReportEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
+
+	reporter reporter
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.

@@ -38,6 +38,8 @@ func (w *stallWatch) silence() time.Duration {
 // Await runs wait, which blocks until there is more input and leaves the broadcast alone. Call it inside Feed.
 func (b *Broadcast) Await(wait func()) {
 	w, began := &b.stall, b.server.present()
+	b.activity.reading.Store(true)
+	defer b.activity.reading.Store(false)
 	defer func() { w.waited = b.server.awakeSince(began) }()
 	// A stream that is ahead of real time has most of a segment in the cutter, though none has begun.
 	if !b.InSegment() && (b.realTime || !b.onAir) {

@@ -36,6 +36,9 @@ var (
 // takeOver goes on air with a segment, and launches that. One that has lain unread may be a dead sender's, and one
 // without pictures may never get any. If the playlist group will not have it, the next is tried.
 func (b *Broadcast) takeOver(c segmenter.Chunk) error {
+	if b.standby.active.Load() {
+		return b.keepSpare(c)
+	}
 	if so := b.gathered; c.Header == nil && so != nil {
 		c.Header, c.Data = so.Header, append(so.Data, c.Data...)
 		if b.gathered = &c; !c.Last {
@@ -54,12 +57,16 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 		err = b.server.Preview(context.WithoutCancel(b.ctx), &b.request, c)
 	}
 	if err == nil {
-		err = b.goOnAir(Start{Unread: unread, First: &c})
+		err = b.arrive(Start{Unread: unread, First: &c})
 	}
 	b.heldSince(now, c)
 	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart); {
 	case err == nil:
 		return b.launch(c, now.At)
+	case errors.Is(err, errStandby):
+		b.tell(err)
+		b.standBy()
+		return b.keepSpare(c)
 	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
 		b.gathered = &c
 	case notYet:
@@ -147,7 +154,7 @@ func (b *Broadcast) setOnAir(started playlist.Broadcast) {
 	if stale := s.onAir[b.channel]; stale == nil || stale.ctx.Err() != nil {
 		s.onAir[b.channel] = b
 	} else if stale.Number() < b.Number() {
-		stale.stop(playlist.ErrFenced)
+		stale.refuse(stale.Number(), playlist.ErrFenced)
 		s.onAir[b.channel] = b
 	}
 }

@@ -185,7 +185,7 @@ func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 	p.Registry.Refresh(ctx)
 	_, err := p.Authorize(ctx, s.Request)
 	if err == nil && p.Registry.Ends(s.Channel) > s.Ends {
-		return errStopped
+		return ingest.ErrEndedByOrder
 	}
 	return err
 }
@@ -208,7 +208,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows,
-			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Registry.Ends(s.Channel),
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Registry.Ends(s.Channel), Switch: s.Switch,
 		},
 	})
 	if errors.Is(err, playlist.ErrYields) {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // This file ends the broadcasts that the ledger says must end.
@@ -17,10 +16,7 @@ import (
 // orderTime lets a ledger node pass an order on to the playlist group.
 const orderTime = 100 * time.Millisecond
 
-var (
-	errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's staff", ingest.ErrUnauthorized)
-	errStopped   = ingest.Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
-)
+var errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's staff", ingest.ErrUnauthorized)
 
 // Apply stops the encoders of channels that must end, and frees their room. The playlist group closes their playlists. A broadcast is admitted only
 // after a fresh read of the ledger, so one that began after the order has not been seen here yet.
@@ -29,7 +25,7 @@ var (
 func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 	causes := map[string]error{}
 	for _, channel := range update.Ended {
-		if causes[channel] = errStopped; p.Registry.Suspended(channel) {
+		if causes[channel] = ingest.ErrEndedByOrder; p.Registry.Suspended(channel) {
 			causes[channel] = errSuspended
 		}
 		p.Admission.End(channel)

@@ -42,6 +42,7 @@ type Event struct {
 	Channel   string          `json:"channel,omitempty"`
 	Broadcast uint64          `json:"broadcast,omitempty"`
 	Reason    string          `json:"reason,omitempty" enum:"finished,stopped,replaced,lost,interrupted"`
+	Encoder   string          `json:"encoder,omitempty" enum:"primary,backup"`
 	Position  *proof.Position `json:"position,omitempty"`
 	Account   string          `json:"account,omitempty"`
 	Worker    proof.Key       `json:"worker,omitzero" required:"false"`

@@ -118,6 +118,8 @@ func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
 	case playlist.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject
+	case playlist.Started, playlist.Resumed:
+		event.Channel, event.Broadcast, event.Encoder = n.Subject, n.Broadcast, playlist.EncoderRole(n.Backup)
 	default:
 		event.Channel, event.Broadcast = n.Subject, n.Broadcast
 	}

@@ -101,7 +101,7 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 			c.Fail(err)
 		case "publish":
 			c.streams.published, c.streams.name, c.streams.refused = cmd.stream, subject[string](cmd), map[uint32]string{}
-			return c, ingest.KeyIn(c.caller.app + "/" + c.streams.name), nil
+			return c, ingest.KeyIn(c.path()), nil
 		default:
 			err = c.answer(cmd)
 		}
@@ -110,6 +110,9 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 		}
 	}
 }
+
+// path is that of the URL to which the encoder publishes.
+func (c *Conn) path() string { return c.caller.app + "/" + c.streams.name }
 
 // The flags with which Enhanced RTMP tells an encoder what it may send.
 const canDecode, multitrackAndModifiers = 1.0, 6.0

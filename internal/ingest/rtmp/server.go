@@ -65,6 +65,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
 		return
 	}
+	r.Backup = ingest.IsBackup(encoder.path())
 	if _, direct := conn.(*tls.Conn); direct {
 		encoder.caller.secure = true
 	}

@@ -52,6 +52,7 @@ var playerPrefix = regexp.MustCompile(`^(read:|request:|play[:/])`)
 type streamID struct {
 	// key is the stream key, if there is one. channel is the name that an encrypted caller gives in its place.
 	key, channel string
+	backup       bool
 }
 
 // parseStreamID finds the key anywhere in an id, or in any field of SRT's access control syntax.
@@ -80,7 +81,7 @@ func parseStreamID(id string) (streamID, error) {
 	path, _, _ := strings.Cut(resource, "?")
 	path = strings.TrimRight(path, "/ ")
 	name := path[strings.LastIndexAny(path, "/:")+1:]
-	return streamID{key: ingest.KeyIn(fields["r"] + "?" + text), channel: cmp.Or(ingest.ChannelOf(name), name)}, nil
+	return streamID{key: ingest.KeyIn(fields["r"] + "?" + text), channel: cmp.Or(ingest.ChannelOf(name), name), backup: ingest.IsBackup(text)}, nil
 }
 
 // relapses counts each channel's connections in a row that were dropped for the same fault in their media.

@@ -138,7 +138,7 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	id, err := parseStreamID(request.StreamId())
-	if r.StreamKey = id.key; err == nil && request.IsEncrypted() {
+	if r.StreamKey, r.Backup = id.key, id.backup; err == nil && request.IsEncrypted() {
 		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, id.channel)
 		r.Session = h.session()
 	}

@@ -54,6 +54,9 @@ type Client struct {
 	stopped      atomic.Bool
 	// stop ends Run with an error.
 	stop context.CancelCauseFunc
+	// reports holds a channel for the answer to each report of encoders, by its id.
+	reports    sync.Map
+	lastReport atomic.Uint64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

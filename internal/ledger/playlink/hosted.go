@@ -44,6 +44,7 @@ type hosted struct {
 
 	mu            sync.Mutex
 	machine       *playlist.Machine
+	roster        playlist.Roster
 	subscriptions map[string]*subscription
 	watching      map[*transport.Conn]map[string]struct{}
 }

@@ -132,7 +132,7 @@ func (r *receiver) handle(frame transport.Frame) error {
 		return r.heartbeat(frame)
 	case kindWanted:
 		return r.wanted(frame)
-	case kindResult, kindCurrent, kindRetry, kindChange:
+	case kindResult, kindCurrent, kindRetry, kindChange, kindAirStatuses:
 		return r.answer(frame)
 	}
 	return nil
@@ -168,6 +168,8 @@ func (r *receiver) answer(frame transport.Frame) error {
 			return fmt.Errorf("a playlist command's result: %w", err)
 		}
 		g.answered(r.conn, answer.ID, result)
+	case kindAirStatuses:
+		return r.client.reportAnswered(answer.ID, r.payload)
 	case kindRetry:
 		g.bounced(r.conn, answer.ID)
 	case kindChange:

@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	serverLimits = transport.Limits{Head: 1 << 10, Payload: 16 << 10, Backlog: 256 << 20}
+	serverLimits = transport.Limits{Head: 1 << 10, Payload: 1 << 20, Backlog: 256 << 20}
 	clientLimits = transport.Limits{Head: 1 << 20, Payload: 8 << 20, Backlog: 64 << 20}
 )
 
@@ -39,16 +39,18 @@ const (
 	kindLeave                               // ref without an id: forget all watches in the group
 	kindPulse                               // pulse
 	kindRelease                             // place that the gateway does not work on
+	kindEncoders                            // ref, and pb.EncoderReports as the payload
 )
 
 // From a ledger node.
 const (
-	kindHeartbeat transport.Kind = iota + 64 // heartbeat
-	kindResult                               // ref, and a playlist.Result as the payload
-	kindCurrent                              // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
-	kindRetry                                // ref of a command or a read index request that may not have taken effect
-	kindChange                               // ref of a watch, and a playlist.Change as the payload
-	kindWanted                               // place that the gateway holds, and that another waits for
+	kindHeartbeat   transport.Kind = iota + 64 // heartbeat
+	kindResult                                 // ref, and a playlist.Result as the payload
+	kindCurrent                                // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
+	kindRetry                                  // ref of a command or a read index request that may not have taken effect
+	kindChange                                 // ref of a watch, and a playlist.Change as the payload
+	kindWanted                                 // place that the gateway holds, and that another waits for
+	kindAirStatuses                            // ref of a report of encoders, and pb.AirStatuses as the payload
 )
 
 // groupOf returns the index of a channel's group. It must never change, since stored state depends on it.

@@ -264,11 +264,14 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if s.calendar.hear(conn.Peer().Name, e.UnixMs); !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
-	case kindCommand:
+	case kindCommand, kindEncoders:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
 		if err != nil {
 			return err
+		}
+		if frame.Kind == kindEncoders {
+			return g.takeReports(conn, r)
 		}
 		return s.command(l, g, r)
 	case kindReadIndex, kindLeave:

@@ -104,8 +104,8 @@ func (ch *channel) start(now Time, cmd *start) Result {
 // replace puts a Start that is admitted on air.
 func (ch *channel) replace(now Time, cmd *start) {
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
-	// One that should have ended by now was lost with its gateway.
-	if !ch.lastShouldHaveEnded(now) {
+	// One that should have ended by now was lost with its gateway, unless a standby has that video too.
+	if !ch.lastShouldHaveEnded(now) || cmd.Sender.Reason.fromStandby() {
 		ch.dropArriving()
 	}
 	ch.begin(now, cmd)

@@ -82,14 +82,14 @@ func entryOf(m *pb.Entry) Entry {
 func (n Notice) proto() *pb.Notice {
 	return &pb.Notice{
 		Number: n.Number, Subject: n.Subject, Broadcast: n.Broadcast, Turn: uint32(n.Turn), Times: n.Times, At: uint64(n.At),
-		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals),
+		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Backup: n.Backup,
 	}
 }
 
 func noticeOf(m *pb.Notice) Notice {
 	return Notice{
 		Number: m.GetNumber(), Subject: m.GetSubject(), Broadcast: m.GetBroadcast(), Turn: Turn(m.GetTurn()), Times: m.GetTimes(), At: Time(m.GetAt()),
-		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()),
+		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Backup: m.GetBackup(),
 	}
 }
 
@@ -121,11 +121,24 @@ func answerOf(m *pb.Collect_Answer) Answer { return Answer{m.Number, m.Taken, m.
 
 // Proto returns the sender's message.
 func (s Sender) Proto() *pb.Sender {
-	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends}
+	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends, Switch: s.Switch.Proto()}
 }
 
 func senderOf(m *pb.Sender) Sender {
-	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds()}
+	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds(), SwitchOf(m.GetSwitch())}
+}
+
+// Proto returns the switch's message.
+func (s Switch) Proto() *pb.Switch {
+	if s == (Switch{}) {
+		return nil
+	}
+	return &pb.Switch{Reason: uint32(s.Reason), Replaces: s.Replaces, Backup: s.Backup, Reports: s.Reports}
+}
+
+// SwitchOf reads what Proto returned.
+func SwitchOf(m *pb.Switch) Switch {
+	return Switch{Reason(m.GetReason()), m.GetReplaces(), m.GetBackup(), m.GetReports()}
 }
 
 // Encode returns the part of a result that goes to the gateway.

@@ -12,6 +12,7 @@ type debut struct {
 	broadcast uint64
 	from, to  proof.Position
 	end       Turn
+	backup    bool
 }
 
 // end returns how an unlisted broadcast has ended, or 0.
@@ -27,9 +28,9 @@ func (a announced) end() Turn {
 }
 
 // putOff keeps the notices of a broadcast that was so announced, and whose positions end before to.
-func (m *Machine) putOff(ch *channel, b Broadcast, was announced, to proof.Position) {
+func (m *Machine) putOff(ch *channel, b Broadcast, backup bool, was announced, to proof.Position) {
 	if was >= unlisted {
-		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced)})
+		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced), backup})
 	}
 	for i := range ch.debuts {
 		ch.debuts[i].to = min(ch.debuts[i].to, to) // A start may take positions back.
@@ -52,7 +53,7 @@ func (m *Machine) announceShown(ch *channel, e *Entry) {
 	// Each that was replaced brings its successor with it.
 	for turn := Started; len(ch.debuts) > 0; turn = Resumed {
 		d := ch.debuts[0]
-		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn})
+		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn, Backup: d.backup})
 		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.end})
 		if ch.debuts = ch.debuts[1:]; d.end != Replaced {
 			return

@@ -63,6 +63,8 @@ type Notice struct {
 	Operator string
 	// Refusals counts the attempts at it that failed, up to 255.
 	Refusals uint8
+	// Backup says that a broadcast which has Started or Resumed comes by a backup URL.
+	Backup bool
 }
 
 // events is how many a notice that waits stands for.
@@ -100,7 +102,8 @@ const (
 )
 
 func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
-	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes})
+	backup := ch.senders.newest.Backup && (turn == Started || turn == Resumed)
+	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes, Backup: backup})
 }
 
 func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
@@ -111,7 +114,7 @@ func (m *Machine) start(ch *channel, cmd *start) Result {
 
 // announceStart runs a Start by some rule, and makes the notices that follow if it begins a broadcast.
 func (m *Machine) announceStart(ch *channel, cmd *start, run func(Time, *start) Result) Result {
-	last := ch.broadcast
+	last, lastSender := ch.broadcast, ch.senders.newest
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
 	result := run(m.now, cmd)
 	if ch.broadcast.Number == last.Number {
@@ -120,7 +123,7 @@ func (m *Machine) announceStart(ch *channel, cmd *start, run func(Time, *start) 
 	if ch.announced == announcedOnAir {
 		m.announce(ch, last.Number, Replaced)
 	}
-	m.putOff(ch, last, ch.announced, ch.broadcast.Next)
+	m.putOff(ch, last, lastSender.Backup, ch.announced, ch.broadcast.Next)
 	ch.announcesGaps = cmd.Announce != AnnounceNothing
 	switch ch.resumes = 0; {
 	case cmd.Announce == AnnounceNothing:

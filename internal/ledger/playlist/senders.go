@@ -25,6 +25,7 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
+	Switch
 }
 
 // senders is what a channel knows of who is on air, and of who was.
@@ -34,6 +35,9 @@ type senders struct {
 	since     Time
 	// ends is the Sender's of the newest broadcast, which no order up to that is meant for.
 	ends uint64
+	// newest says how it came to be on air. takenOver is when a newcomer last replaced a sender that was on air, or 0.
+	newest    Switch
+	takenOver Time
 	oldSenders
 }
 
@@ -46,6 +50,9 @@ func (ch *channel) admit(now Time, cmd *start) Refusal {
 	if cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended {
 		s.ends = cmd.Sender.Ends
 		return 0 // It replaces only itself, however long it has lain unread.
+	}
+	if cmd.Sender.Reason.fromStandby() {
+		return ch.admitStandby(now, cmd)
 	}
 	since, unread := cmd.began(now), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
 	recent, contested := ch.hasBroadcast() && now < ch.heard.Add(OffAir), ch.sending(now)
@@ -61,8 +68,14 @@ func (ch *channel) admit(now Time, cmd *start) Refusal {
 			return refusal
 		}
 	}
-	s.connected, s.since, s.ends = cmd.Ingested, since, cmd.Sender.Ends
+	if s.setNewest(now, cmd); contested && ch.hasBroadcast() && cmd.Sender.Reason == Newest {
+		s.takenOver = now
+	}
 	return 0
+}
+
+func (s *senders) setNewest(now Time, cmd *start) {
+	s.connected, s.since, s.ends, s.newest = cmd.Ingested, cmd.began(now), cmd.Sender.Ends, cmd.Sender.Switch
 }
 
 // began returns when a Start's sender connected.

@@ -136,6 +136,7 @@ func (ch *channel) proto() *pb.Channel {
 		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
 		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
+		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(),
 	}
 }
@@ -149,7 +150,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		phase: phase(m.Phase), heard: Time(m.Heard), lifetime: Time(m.Lifetime),
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
-		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds},
+		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen),
 	}
 	shown, err := DecodeChange(m.Shown)
@@ -190,11 +191,11 @@ func slotOf(m *pb.Slot) slot {
 }
 
 func (d debut) proto() *pb.Debut {
-	return &pb.Debut{Broadcast: d.broadcast, From: uint64(d.from), To: uint64(d.to), End: uint32(d.end)}
+	return &pb.Debut{Broadcast: d.broadcast, From: uint64(d.from), To: uint64(d.to), End: uint32(d.end), Backup: d.backup}
 }
 
 func debutOf(m *pb.Debut) debut {
-	return debut{m.Broadcast, proof.Position(m.From), proof.Position(m.To), Turn(m.End)}
+	return debut{m.Broadcast, proof.Position(m.From), proof.Position(m.To), Turn(m.End), m.Backup}
 }
 
 func (h *History) proto() *pb.History {

@@ -1045,6 +1045,7 @@ type Sender struct {
 	Yields        bool                   `protobuf:"varint,3,opt,name=yields" json:"yields,omitempty"`
 	Gone          bool                   `protobuf:"varint,4,opt,name=gone" json:"gone,omitempty"`
 	Ends          uint64                 `protobuf:"varint,5,opt,name=ends" json:"ends,omitempty"`
+	Switch        *Switch                `protobuf:"bytes,6,opt,name=switch" json:"switch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1115,82 @@ func (x *Sender) GetEnds() uint64 {
 	return 0
 }
 
+func (x *Sender) GetSwitch() *Switch {
+	if x != nil {
+		return x.Switch
+	}
+	return nil
+}
+
+// A Switch is a playlist.Switch.
+type Switch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        uint32                 `protobuf:"varint,1,opt,name=reason" json:"reason,omitempty"`
+	Replaces      uint64                 `protobuf:"varint,2,opt,name=replaces" json:"replaces,omitempty"`
+	Backup        bool                   `protobuf:"varint,3,opt,name=backup" json:"backup,omitempty"`
+	Reports       bool                   `protobuf:"varint,4,opt,name=reports" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Switch) Reset() {
+	*x = Switch{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Switch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Switch) ProtoMessage() {}
+
+func (x *Switch) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Switch.ProtoReflect.Descriptor instead.
+func (*Switch) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Switch) GetReason() uint32 {
+	if x != nil {
+		return x.Reason
+	}
+	return 0
+}
+
+func (x *Switch) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Switch) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
+func (x *Switch) GetReports() bool {
+	if x != nil {
+		return x.Reports
+	}
+	return false
+}
+
 // End says that a broadcast has no positions from `next` on.
 type End struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1127,7 +1204,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1216,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1229,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1187,7 +1264,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1276,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1289,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1240,7 +1317,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1329,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1342,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1295,7 +1372,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1384,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1397,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bar) GetEnds() uint64 {
@@ -1355,7 +1432,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1444,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1457,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1400,7 +1477,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1489,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1502,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1444,7 +1521,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1533,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1546,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -1484,7 +1561,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1573,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1586,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -1545,7 +1622,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1634,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1647,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Told) GetBroadcast() uint64 {
@@ -1613,7 +1690,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1702,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1715,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -1722,7 +1799,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1811,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1824,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -1847,13 +1924,19 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bannounce\x18\x04 \x01(\rR\bannounce\x12!\n" +
 	"\fleast_number\x18\x05 \x01(\x04R\vleastNumber\x123\n" +
 	"\x06sender\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SenderR\x06sender\x12!\n" +
-	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"\x7f\n" +
+	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"\xb4\x01\n" +
 	"\x06Sender\x12\x1b\n" +
 	"\tunread_ms\x18\x01 \x01(\rR\bunreadMs\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x16\n" +
 	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x12\n" +
 	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x12\n" +
-	"\x04ends\x18\x05 \x01(\x04R\x04ends\"Q\n" +
+	"\x04ends\x18\x05 \x01(\x04R\x04ends\x123\n" +
+	"\x06switch\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\x06switch\"n\n" +
+	"\x06Switch\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\bR\x06backup\x12\x18\n" +
+	"\areports\x18\x04 \x01(\bR\areports\"Q\n" +
 	"\x03End\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
@@ -1911,7 +1994,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
@@ -1924,28 +2007,29 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Abort)(nil),          // 8: tombola.playlist.v1.Abort
 	(*Start)(nil),          // 9: tombola.playlist.v1.Start
 	(*Sender)(nil),         // 10: tombola.playlist.v1.Sender
-	(*End)(nil),            // 11: tombola.playlist.v1.End
-	(*Skip)(nil),           // 12: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 13: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 14: tombola.playlist.v1.Bar
-	(*Forget)(nil),         // 15: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 16: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 17: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 18: tombola.playlist.v1.Report
-	(*Told)(nil),           // 19: tombola.playlist.v1.Told
-	(*Result)(nil),         // 20: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 21: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 22: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 23: tombola.playlist.v1.UploadClaim
-	(*UploadPart)(nil),     // 24: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 25: tombola.playlist.v1.Listing
-	(*Rung)(nil),           // 26: tombola.playlist.v1.Rung
-	(*Entry)(nil),          // 27: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 28: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 29: tombola.playlist.v1.Uploads
+	(*Switch)(nil),         // 11: tombola.playlist.v1.Switch
+	(*End)(nil),            // 12: tombola.playlist.v1.End
+	(*Skip)(nil),           // 13: tombola.playlist.v1.Skip
+	(*Leap)(nil),           // 14: tombola.playlist.v1.Leap
+	(*Bar)(nil),            // 15: tombola.playlist.v1.Bar
+	(*Forget)(nil),         // 16: tombola.playlist.v1.Forget
+	(*Collect)(nil),        // 17: tombola.playlist.v1.Collect
+	(*Announce)(nil),       // 18: tombola.playlist.v1.Announce
+	(*Report)(nil),         // 19: tombola.playlist.v1.Report
+	(*Told)(nil),           // 20: tombola.playlist.v1.Told
+	(*Result)(nil),         // 21: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 22: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 23: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 24: tombola.playlist.v1.UploadClaim
+	(*UploadPart)(nil),     // 25: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 26: tombola.playlist.v1.Listing
+	(*Rung)(nil),           // 27: tombola.playlist.v1.Rung
+	(*Entry)(nil),          // 28: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 29: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 30: tombola.playlist.v1.Uploads
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	22, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	23, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	3,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	4,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
@@ -1954,35 +2038,36 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	7,  // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
 	8,  // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
 	9,  // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	11, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	12, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	13, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	14, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	15, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	16, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	17, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	18, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	19, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	23, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	24, // 19: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	12, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	13, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	14, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	15, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	16, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	17, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	18, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	19, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	20, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	24, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	25, // 19: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
 	2,  // 20: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
 	2,  // 21: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
 	2,  // 22: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	25, // 23: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	26, // 23: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
 	2,  // 24: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
 	2,  // 25: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
 	2,  // 26: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	26, // 27: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	27, // 27: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	10, // 28: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	21, // 29: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	27, // 30: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	28, // 31: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	29, // 32: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	11, // 29: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	22, // 30: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	28, // 31: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	29, // 32: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	30, // 33: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2017,7 +2102,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -479,6 +479,7 @@ type Notice struct {
 	Position      uint64                 `protobuf:"varint,8,opt,name=position" json:"position,omitempty"`
 	Operator      string                 `protobuf:"bytes,9,opt,name=operator" json:"operator,omitempty"`
 	Refusals      uint32                 `protobuf:"varint,10,opt,name=refusals" json:"refusals,omitempty"`
+	Backup        bool                   `protobuf:"varint,11,opt,name=backup" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +584,13 @@ func (x *Notice) GetRefusals() uint32 {
 	return 0
 }
 
+func (x *Notice) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
+}
+
 // A Reading is a moment on one gateway's monotonic clock.
 type Reading struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -682,7 +690,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\tbroadcast\x18\x06 \x01(\x04R\tbroadcast\x12\x16\n" +
 	"\x06oldest\x18\a \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04from\x18\b \x01(\x04R\x04from\x124\n" +
-	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\"\xff\x01\n" +
+	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\"\x97\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -694,7 +702,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x1a\n" +
 	"\boperator\x18\t \x01(\tR\boperator\x12\x1a\n" +
 	"\brefusals\x18\n" +
-	" \x01(\rR\brefusals\"/\n" +
+	" \x01(\rR\brefusals\x12\x16\n" +
+	"\x06backup\x18\v \x01(\bR\x06backup\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x12R\x02msBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"

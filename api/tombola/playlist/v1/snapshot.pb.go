@@ -211,6 +211,8 @@ type Channel struct {
 	SenderSince     uint64       `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
 	SenderEnds      uint64       `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
 	Uploads         *UploadLog   `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
+	SenderSwitch    *Switch      `protobuf:"bytes,24,opt,name=sender_switch,json=senderSwitch" json:"sender_switch,omitempty"`
+	TakenOver       uint64       `protobuf:"varint,25,opt,name=taken_over,json=takenOver" json:"taken_over,omitempty"`
 	Unseen          *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -405,6 +407,20 @@ func (x *Channel) GetUploads() *UploadLog {
 		return x.Uploads
 	}
 	return nil
+}
+
+func (x *Channel) GetSenderSwitch() *Switch {
+	if x != nil {
+		return x.SenderSwitch
+	}
+	return nil
+}
+
+func (x *Channel) GetTakenOver() uint64 {
+	if x != nil {
+		return x.TakenOver
+	}
+	return 0
 }
 
 func (x *Channel) GetUnseen() *UnseenUsage {
@@ -646,6 +662,7 @@ type Debut struct {
 	From          uint64                 `protobuf:"varint,2,opt,name=from" json:"from,omitempty"`
 	To            uint64                 `protobuf:"varint,3,opt,name=to" json:"to,omitempty"`
 	End           uint32                 `protobuf:"varint,4,opt,name=end" json:"end,omitempty"`
+	Backup        bool                   `protobuf:"varint,5,opt,name=backup" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +723,13 @@ func (x *Debut) GetEnd() uint32 {
 		return x.End
 	}
 	return 0
+}
+
+func (x *Debut) GetBackup() bool {
+	if x != nil {
+		return x.Backup
+	}
+	return false
 }
 
 type History struct {
@@ -933,7 +957,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\x92\a\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xf3\a\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -959,7 +983,10 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\fsender_since\x18\x15 \x01(\x04R\vsenderSince\x12\x1f\n" +
 	"\vsender_ends\x18\x16 \x01(\x04R\n" +
 	"senderEnds\x128\n" +
-	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\x128\n" +
+	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\x12@\n" +
+	"\rsender_switch\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\fsenderSwitch\x12\x1d\n" +
+	"\n" +
+	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x128\n" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"q\n" +
 	"\vUnseenUsage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
@@ -983,12 +1010,13 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\tcontested\x18\v \x01(\bR\tcontested\x12\x18\n" +
 	"\aexposed\x18\f \x01(\bR\aexposed\x12\x1a\n" +
 	"\bdisputer\x18\r \x01(\x06R\bdisputer\x129\n" +
-	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\"[\n" +
+	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\"s\n" +
 	"\x05Debut\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\rR\x03end\"G\n" +
+	"\x03end\x18\x04 \x01(\rR\x03end\x12\x16\n" +
+	"\x06backup\x18\x05 \x01(\bR\x06backup\"G\n" +
 	"\aHistory\x12\x14\n" +
 	"\x05hours\x18\x01 \x03(\rR\x05hours\x12\x0e\n" +
 	"\x02ms\x18\x02 \x03(\x04R\x02ms\x12\x16\n" +
@@ -1021,9 +1049,10 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Bar)(nil),            // 10: tombola.playlist.v1.Bar
 	(*Reading)(nil),        // 11: tombola.playlist.v1.Reading
 	(*UploadLog)(nil),      // 12: tombola.playlist.v1.UploadLog
-	(*Entry)(nil),          // 13: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 14: tombola.playlist.v1.UploadPart
-	(*Notice)(nil),         // 15: tombola.playlist.v1.Notice
+	(*Switch)(nil),         // 13: tombola.playlist.v1.Switch
+	(*Entry)(nil),          // 14: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 15: tombola.playlist.v1.UploadPart
+	(*Notice)(nil),         // 16: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
@@ -1037,16 +1066,17 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	4,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
 	11, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
 	12, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	3,  // 11: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
-	13, // 12: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	11, // 13: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	14, // 14: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	15, // 15: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	13, // 11: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	3,  // 12: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	14, // 13: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	11, // 14: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	15, // 15: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	16, // 16: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }

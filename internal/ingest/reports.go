@@ -1,0 +1,177 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file reports all of a process's RTMP and SRT encoders to the ledger in one call, and gives each standby its answer.
+
+// ErrEndedByOrder stops the encoders of a channel that was ended or suspended.
+var ErrEndedByOrder = Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
+
+// A reporter runs for as long as it has encoders.
+type reporter struct {
+	mu       sync.Mutex
+	encoders map[string][]*reported // by channel
+	running  bool
+}
+
+// A reported is an encoder as the reporter sees it.
+type reported struct {
+	broadcast *Broadcast
+	// request is a copy that never changes.
+	request Request
+	id      uint64
+
+	// The reporter's lock guards the rest.
+	sequence       uint64
+	silent, steady time.Duration
+	watch          standby.Watch
+}
+
+// An activity is what a broadcast's input shows to other goroutines.
+type activity struct {
+	// reading says that input is being waited for. A process that is too busy to read hears no silence.
+	reading atomic.Bool
+	// gotFrame says that one has come since the last report.
+	gotFrame atomic.Bool
+}
+
+// startReports returns nil if the broadcast cannot be reported, and so cannot be a standby.
+func (s *Server) startReports(b *Broadcast) *reported {
+	if p := b.request.Protocol; s.ReportEncoders == nil || p != ProtocolRTMP && p != ProtocolSRT {
+		return nil
+	}
+	r, e := &s.reporter, &reported{broadcast: b, request: b.request, id: rand.Uint64() | 1}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.running {
+		r.running, r.encoders = true, map[string][]*reported{}
+		go s.runReports()
+	}
+	r.encoders[b.channel] = append(r.encoders[b.channel], e)
+	return e
+}
+
+// stopReports returns the encoder's last report.
+func (s *Server) stopReports(e *reported) *pb.EncoderReport {
+	r, channel := &s.reporter, e.request.Channel
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.encoders[channel] = slices.DeleteFunc(r.encoders[channel], func(other *reported) bool { return other == e })
+	if len(r.encoders[channel]) == 0 {
+		delete(r.encoders, channel)
+	}
+	last := e.report()
+	last.Gone = true
+	return last
+}
+
+func (s *Server) runReports() {
+	ticker := time.NewTicker(standby.ReportEvery)
+	defer ticker.Stop()
+	for last := time.Now(); ; last = time.Now() {
+		<-ticker.C
+		reports, running := s.reporter.tick(time.Since(last) >= standby.Pause)
+		if !running {
+			return
+		}
+		if len(reports) > 0 {
+			// A frozen gateway must not hold up the next report, which goes through another.
+			go func() {
+				statuses, _ := s.report(context.Background(), reports...) // A standby notices the lack of answers.
+				s.reporter.deliver(statuses)
+			}()
+		}
+	}
+}
+
+// tick returns the reports that are due. paused says that this process has not run since the last.
+func (r *reporter) tick(paused bool) (reports []*pb.EncoderReport, running bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, encoders := range r.encoders {
+		for _, e := range encoders {
+			e.measure(paused)
+			if b := e.broadcast; b.Number() != 0 || b.standby.active.Load() {
+				reports = append(reports, e.report())
+			}
+		}
+	}
+	r.running = len(r.encoders) > 0
+	return reports, r.running
+}
+
+// measure counts in ticks, so a pause of this process is no silence of the encoder.
+func (e *reported) measure(paused bool) {
+	input := &e.broadcast.activity
+	if input.gotFrame.Swap(false) {
+		e.silent = 0
+	} else if input.reading.Load() {
+		e.silent += standby.ReportEvery
+	}
+	e.steady += standby.ReportEvery
+	if paused || e.silent > standby.Pause {
+		e.steady = 0
+	}
+}
+
+func (e *reported) report() *pb.EncoderReport {
+	e.sequence++
+	return &pb.EncoderReport{
+		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.broadcast.Number(), SilentMs: uint32(e.silent.Milliseconds()),
+		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote,
+	}
+}
+
+func (r *reporter) deliver(statuses []*pb.AirStatus) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, status := range statuses {
+		for _, e := range r.encoders[status.Channel] {
+			e.observe(status)
+		}
+	}
+}
+
+func (e *reported) observe(status *pb.AirStatus) {
+	b, now := e.broadcast, time.Now()
+	switch {
+	case !b.standby.active.Load():
+	case status.Ends > e.request.Ends:
+		b.stop(ErrEndedByOrder)
+	default:
+		b.standby.cue.Store(&datedCue{e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Steady: e.steady}, status), now})
+	}
+}
+
+// report returns no answer that is too old to act on.
+func (s *Server) report(ctx context.Context, reports ...*pb.EncoderReport) ([]*pb.AirStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, standby.Pause)
+	defer cancel()
+	sent := time.Now()
+	answer, err := s.ReportEncoders(ctx, &pb.EncoderReports{Reports: reports})
+	if time.Since(sent) >= standby.Pause {
+		return nil, context.DeadlineExceeded
+	}
+	return answer.GetStatuses(), err
+}
+
+// askStatus returns a channel's status, with its encoders, once those reports have been noted.
+func (s *Server) askStatus(ctx context.Context, channel string, reports ...*pb.EncoderReport) (*pb.AirStatus, error) {
+	statuses, err := s.report(ctx, append(reports, &pb.EncoderReport{Channel: channel})...)
+	if err != nil || len(statuses) == 0 {
+		return nil, fmt.Errorf("%w: the ledger did not say which encoder is on air", ErrUnavailable)
+	}
+	return statuses[len(statuses)-1], nil
+}

@@ -1,0 +1,114 @@
+// Package standby decides which of a channel's encoders is on air. It does no I/O and reads no clock.
+//
+// The process that holds an encoder decides for it, from the status that the playlist group's leader passes on.
+// The group logs only the outcome.
+package standby
+
+import (
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+const (
+	// ReportEvery is how often a process reports its encoders.
+	ReportEvery = 250 * time.Millisecond
+	// SilentAfter is how long the encoder on air may send no frame.
+	SilentAfter = 3 * time.Second
+	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
+	LostAfter = 1500 * time.Millisecond
+	// publisherLostAfter is how long a publisher, which sends no reports, may end no segment.
+	publisherLostAfter = 5 * time.Second
+	// HoldFor is how long after a takeover newcomers become standbys.
+	HoldFor = time.Minute
+	// SteadyAfter is how long the primary must have sent without a Pause to take the channel back.
+	SteadyAfter = 20 * time.Second
+	// Pause is the shortest break in frames, or in the leader's answers, that counts as one.
+	Pause = time.Second
+	// outageGrace lets the process on air find the leader again, after the standby's own has.
+	outageGrace = 4 * time.Second
+)
+
+// An Encoder is what a process knows of one of its own.
+type Encoder struct {
+	// Backup says that it came by a backup URL.
+	Backup bool
+	// Steady is how long it has sent frames without a Pause.
+	Steady time.Duration
+}
+
+func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
+
+// lostAfter is how long the sender on air may show no pulse.
+func lostAfter(s *pb.AirStatus) time.Duration {
+	switch {
+	case s.Reports:
+		return LostAfter
+	case s.Uploaded:
+		return playlist.OffAir
+	}
+	return publisherLostAfter
+}
+
+// Arrive decides whether an encoder that has just come by a primary URL becomes a standby, and if not why it goes on air.
+func Arrive(s *pb.AirStatus) (_ playlist.Reason, standsBy bool) {
+	if s.Over || ms(s.SilentMs) >= Pause || ms(s.SincePulseMs) >= lostAfter(s) {
+		return playlist.Vacant, false
+	}
+	return playlist.Newest, s.Backup || ms(s.SinceTakeoverMs) < HoldFor
+}
+
+// Stays reports whether an encoder whose broadcast has been fenced becomes a standby. Otherwise it is disconnected.
+func Stays(e Encoder, broadcast uint64, s *pb.AirStatus) bool {
+	return s.Broadcast > broadcast && (e.Backup || playlist.Reason(s.Reason) != playlist.Newest)
+}
+
+// A Cue tells a standby to go on air.
+type Cue struct {
+	Reason   playlist.Reason
+	Replaces uint64
+	// Missed is how much of the latest video the channel has not had.
+	Missed time.Duration
+}
+
+// A Watch is one standby's view of the sender on air. Its zero value is ready.
+type Watch struct {
+	broadcast, pulse uint64
+	// answered is when the last status came, and changed when one last had a new pulse.
+	answered, changed time.Time
+	// graceUntil is the end of the outageGrace.
+	graceUntil time.Time
+}
+
+// Observe takes each status as it comes, and returns nil while the standby should stay one.
+// A lack of pulses counts only while statuses keep coming, so an outage that both processes share is no silence.
+func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
+	first := w.answered.IsZero()
+	if !first && now.Sub(w.answered) >= Pause {
+		w.graceUntil = now.Add(outageGrace)
+	}
+	if first || s.Broadcast != w.broadcast || s.Pulse != w.pulse {
+		w.broadcast, w.pulse, w.changed = s.Broadcast, s.Pulse, now
+	}
+	w.answered = now
+
+	lost := now.Sub(w.changed) >= lostAfter(s) && !now.Before(w.graceUntil)
+	switch {
+	case e.Steady < Pause:
+		return nil
+	case s.Over || lost || ms(s.SilentMs) >= SilentAfter:
+		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
+	case s.Backup && !e.Backup && e.Steady >= SteadyAfter:
+		return &Cue{Reason: playlist.Failback, Replaces: s.Broadcast}
+	}
+	return nil
+}
+
+// missed is 0 for a channel that is off air, whose viewers wait for nothing.
+func missed(s *pb.AirStatus) time.Duration {
+	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.OffAir {
+		return 0
+	}
+	return ms(max(s.SilentMs, s.SinceSegmentMs))
+}

@@ -1,0 +1,46 @@
+package playlist
+
+// This file keeps the decisions of package standby: which encoder went on air, and why.
+
+// A Reason says why a sender asks for the channel. Its number is stored.
+type Reason uint8
+
+// The reasons. The first two are a newcomer's, and the rest a standby's.
+const (
+	// Newest takes the channel from whoever has it, who is disconnected.
+	Newest Reason = iota
+	// Vacant says that the sender on air had stopped sending.
+	Vacant
+	// Failover replaces a sender that is silent or gone.
+	Failover
+	// Failback replaces a backup encoder with the primary.
+	Failback
+)
+
+func (r Reason) fromStandby() bool { return r == Failover || r == Failback }
+
+// A Switch says how an encoder comes to be on air.
+type Switch struct {
+	Reason Reason
+	// Replaces is the broadcast that a standby has judged. It takes the place of no other.
+	Replaces uint64
+	// Backup says that the encoder came by a backup URL, and Reports that its process sends reports of it.
+	Backup, Reports bool
+}
+
+// EncoderRole is what users call an encoder, by the URL that it came by.
+func EncoderRole(backup bool) string {
+	if backup {
+		return "backup"
+	}
+	return "primary"
+}
+
+// admitStandby is admit for a standby. Of several that saw the same failure, the first wins.
+func (ch *channel) admitStandby(now Time, cmd *start) Refusal {
+	if cmd.Sender.Replaces != ch.broadcast.Number || cmd.Sender.Ends < ch.bar.Ends {
+		return ErrFenced
+	}
+	ch.senders.setNewest(now, cmd)
+	return 0
+}
