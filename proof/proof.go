@@ -51,6 +51,14 @@ type Segment struct {
 
 // Verify checks every link from the network's key to the segment, and names the first that fails.
 func (p *Proof) Verify(network Key, seg Segment) error {
+	if err := p.verifyInput(network, seg, &p.Source); err != nil {
+		return err
+	}
+	return p.verifyOutput(network, seg, Digest(network, &p.Source))
+}
+
+// verifyInput checks the links from the network's key to the input: the source, or a mark that has the source's fields.
+func (p *Proof) verifyInput(network Key, seg Segment, input Statement) error {
 	if !network.Signs(network, &p.Channel) {
 		return errors.New("the channel's certificate is not signed by this network's key")
 	}
@@ -63,13 +71,6 @@ func (p *Proof) Verify(network Key, seg Segment) error {
 	if p.Source.Position != seg.Position {
 		return fmt.Errorf("the proof is for position %d, not %d", p.Source.Position, seg.Position)
 	}
-	if err := p.verifySource(network); err != nil {
-		return err
-	}
-	return p.verifyOutput(network, seg)
-}
-
-func (p *Proof) verifySource(network Key) error {
 	signer := p.Channel.Broadcaster
 	if d := p.Delegation; d != nil {
 		if d.Channel != p.Channel.Name || !signer.Signs(network, d) {
@@ -77,7 +78,7 @@ func (p *Proof) verifySource(network Key) error {
 		}
 		signer = p.Gateway.Key
 	}
-	if !signer.Signs(network, &p.Source) {
+	if !signer.Signs(network, input) {
 		return errors.New("the source is not signed by the broadcaster or its delegate")
 	}
 	return nil
@@ -107,12 +108,17 @@ func (p *Proof) Origin(rendition string) (o Origin, ok bool) {
 	return o, o.Receipt != nil || rendition == AudioRendition
 }
 
-func (p *Proof) verifyOutput(network Key, seg Segment) error {
+func errNoReceipt(rendition string) error {
+	return fmt.Errorf("the proof has no receipt for rendition %q", rendition)
+}
+
+// verifyOutput checks the links from the digest of the source, or the ID of a part, to the bytes.
+func (p *Proof) verifyOutput(network Key, seg Segment, source Hash) error {
 	origin, ok := p.Origin(seg.Rendition)
 	if !ok {
-		return fmt.Errorf("the proof has no receipt for rendition %q", seg.Rendition)
+		return errNoReceipt(seg.Rendition)
 	}
-	receipt, source := origin.Receipt, Digest(network, &p.Source)
+	receipt := origin.Receipt
 	switch {
 	case receipt == nil:
 	case receipt.Job.Source != source || receipt.Job.Channel != seg.Channel || receipt.Job.Position != seg.Position:

@@ -21,7 +21,7 @@ import (
 )
 
 // judge runs the browser's verifier under Node.
-func judge(t *testing.T, cases []map[string]any) (verdicts []string) {
+func judge[Case any](t *testing.T, cases []Case) (verdicts []string) {
 	input, err := json.Marshal(cases)
 	require.NoError(t, err)
 	cmd := exec.CommandContext(t.Context(), "node", "testdata/judge.js")
@@ -63,6 +63,26 @@ func TestBrowserAndGoAgreeOnProofs(t *testing.T) {
 			flipped[i] ^= 1 << (i % 8)
 			add(good, flipped)
 			add(good, whole[:i])
+		}
+	}
+	require.Equal(t, want, judge(t, cases))
+}
+
+func TestBrowserAndGoAgreeOnParts(t *testing.T) {
+	t.Parallel()
+	cases := prooftest.PartCases()
+	for n, good := range prooftest.PartCases()[:3] {
+		for i := n; i < len(good.Served); i += 3 {
+			flipped := good
+			flipped.Served = bytes.Clone(good.Served)
+			flipped.Served[i] ^= 1 << (i % 8)
+			cases = append(cases, flipped)
+		}
+	}
+	want := make([]string, len(cases))
+	for i, c := range cases {
+		if err := c.Verify(); err != nil {
+			want[i] = err.Error()
 		}
 	}
 	require.Equal(t, want, judge(t, cases))

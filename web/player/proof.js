@@ -5,6 +5,8 @@ import { Reader } from "./canon.js";
 import { verify } from "./ed25519.js";
 
 const maxRenditions = 8;
+const maxParts = 8;
+const partProofVersion = 3;
 const roleRun = 4;
 const flagDiscontinuity = 1;
 const flagTimed = 2;
@@ -81,49 +83,139 @@ function readSeal(r) {
   };
 }
 
-/**
- * @param {Uint8Array} data
- * @param {string} network
- */
-function parse(data, network) {
-  const r = new Reader(data);
+/** Reads the statements of one network. */
+class StatementReader extends Reader {
+  /**
+   * @param {Uint8Array} data
+   * @param {string} network
+   */
+  constructor(data, network) {
+    super(data);
+    this.network = network;
+  }
+
   /**
    * @template {object} T
    * @param {string} type
    * @param {() => T} read gives the statement's version too, unless that is 1
    * @returns {T & Signed}
    */
-  const statement = (type, read) => {
-    const start = r.offset;
+  statement(type, read) {
+    const start = this.offset;
     const fields = read();
     const version = "version" in fields ? fields.version : 1;
     const tag = new TextEncoder().encode(`tombola/${type}/${version}\0`);
-    const message = etc.concatBytes(tag, etc.hexToBytes(network), data.subarray(start, r.offset));
-    return { ...fields, message, signature: r.fixed(64) };
-  };
+    const message = etc.concatBytes(tag, etc.hexToBytes(this.network), this.data.subarray(start, this.offset));
+    return { ...fields, message, signature: this.fixed(64) };
+  }
 
+  channel() {
+    return this.statement("channel", () => ({ name: this.string(), broadcaster: this.id() }));
+  }
+
+  delegation() {
+    return this.bool() ? this.statement("delegation", () => ({ channel: this.string() })) : null;
+  }
+
+  source() {
+    return this.statement("source", () => readSource(this));
+  }
+
+  mark() {
+    return this.statement("mark", () => ({ bytes: this.uint(4), ...readSource(this), version: 1 }));
+  }
+
+  receipt() {
+    return this.statement("receipt", () => ({
+      channel: this.string(),
+      position: this.u64(),
+      source: this.id(),
+      profile: readProfile(this),
+      engine: this.string(),
+      ticket: this.id(),
+      output: this.id(),
+      worker: this.id(),
+    }));
+  }
+
+  certificate() {
+    return this.statement("certificate", () => ({ role: this.uint(1), key: this.id(), name: this.string() }));
+  }
+
+  seal() {
+    return this.statement("seal", () => readSeal(this));
+  }
+}
+
+/**
+ * @param {Uint8Array} data
+ * @param {string} network
+ */
+function parse(data, network) {
+  const r = new StatementReader(data, network);
   const version = r.uint(1);
-  const proof = {
-    channel: statement("channel", () => ({ name: r.string(), broadcaster: r.id() })),
-    delegation: r.bool() ? statement("delegation", () => ({ channel: r.string() })) : null,
-    source: statement("source", () => readSource(r)),
-    receipts: r.list(maxRenditions, () =>
-      statement("receipt", () => ({
-        channel: r.string(),
-        position: r.u64(),
-        source: r.id(),
-        profile: readProfile(r),
-        engine: r.string(),
-        ticket: r.id(),
-        output: r.id(),
-        worker: r.id(),
-      })),
-    ),
-    gateway: statement("certificate", () => ({ role: r.uint(1), key: r.id(), name: r.string() })),
-    seal: statement("seal", () => readSeal(r)),
+  const chain = {
+    channel: r.channel(),
+    delegation: r.delegation(),
+    source: r.source(),
+    receipts: r.list(maxRenditions, () => r.receipt()),
+    gateway: r.certificate(),
+    seal: r.seal(),
   };
-  r.require(r.offset === data.length && proof.source.version === version);
-  return proof;
+  r.require(r.offset === data.length && chain.source.version === version);
+  return chain;
+}
+
+/** @typedef {ReturnType<typeof parse>} Chain */
+
+const noPartProof = `the part does not end with a proof of version ${partProofVersion}: malformed encoding`;
+
+class PartReader extends StatementReader {
+  /** @param {boolean} ok */
+  require(ok) {
+    check(ok, noPartProof);
+  }
+}
+
+/**
+ * Splits a part into its media, and the proof in the null packets that follow. It accounts for all their other bytes.
+ * @param {Uint8Array} served
+ */
+function splitPart(served) {
+  const [packetBytes, payloadBytes, lengthBytes] = [188, 184, 2];
+  const nullHeader = [0x47, 0x1f, 0xff, 0x10];
+  check(served.length >= packetBytes, noPartProof);
+  const length = new Reader(served.subarray(-lengthBytes)).uint(2);
+  const packets = Math.ceil((length + lengthBytes) / payloadBytes);
+  const start = served.length - packets * packetBytes;
+  check(start >= 0, noPartProof);
+  const r = new PartReader(served.subarray(start), "");
+  const payload = new Uint8Array(packets * payloadBytes);
+  for (let at = 0; at < payload.length; at += payloadBytes) {
+    r.require(r.fixed(nullHeader.length).every((byte, i) => byte === nullHeader[i]));
+    payload.set(r.fixed(payloadBytes), at);
+  }
+  const padding = payload.length - lengthBytes - length;
+  r.require(payload.subarray(0, padding).every((byte) => byte === 0xff));
+  return { media: served.subarray(0, start), proof: payload.subarray(padding, -lengthBytes) };
+}
+
+/**
+ * In the chain of a part that was made while its segment arrived, the source is a mark.
+ * @param {Uint8Array} data
+ * @param {string} network
+ */
+function parsePart(data, network) {
+  const r = new PartReader(data, network);
+  r.require(r.uint(1) === partProofVersion);
+  const [channel, delegation, index, last] = [r.channel(), r.delegation(), r.uint(1), r.bool()];
+  const mark = r.bool() ? r.mark() : null;
+  r.require(r.bool() === !mark && !(last && mark) && index < maxParts);
+  const source = mark ?? r.source();
+  const receipts = r.bool() ? [r.receipt()] : [];
+  const chain = { channel, delegation, source, receipts, gateway: r.certificate(), seal: r.seal() };
+  r.require(r.offset === data.length);
+  return { chain, index, last };
 }
 
 /** Returns the broadcast and the time that a proof claims. It checks nothing. @param {Uint8Array} proof */
@@ -149,9 +241,51 @@ function check(ok, otherwise) {
  * @returns {Verdict}
  */
 export function verifySegment(wanted, proof, segment) {
-  const { channel, delegation, source, receipts, gateway, seal } = parse(proof, wanted.network);
-  const position = BigInt(wanted.position);
+  const chain = parse(proof, wanted.network);
+  verifyInput(wanted, chain);
+  return verifyOutput(wanted, chain, sum(chain.source.message), segment);
+}
 
+/**
+ * Does the same for one part of a segment, which carries its own proof. Only the media that it returns may be played.
+ * @param {Wanted & {index: number}} wanted
+ * @param {Uint8Array} served
+ * @returns {Verdict & {media: Uint8Array, last: boolean}}
+ */
+export function verifyPart(wanted, served) {
+  const { media, proof } = splitPart(served);
+  const { chain, index, last } = parsePart(proof, wanted.network);
+  verifyInput(wanted, chain);
+  check(index === wanted.index, `the proof is for part ${index}, not ${wanted.index}`);
+  // The source has no parts of its own. A receipt that is not used would be bytes that nothing vouches for.
+  const isAudio = wanted.rendition === audioRendition && chain.receipts.length === 0;
+  check(originOf(wanted, chain).receipt || isAudio, noReceipt(wanted));
+  const tag = new TextEncoder().encode("tombola/part/1\0");
+  const id = sum(etc.concatBytes(tag, blake3(chain.source.message), Uint8Array.of(index, Number(last))));
+  return { ...verifyOutput(wanted, chain, id, media), media, last };
+}
+
+/** @param {Wanted} wanted */
+const noReceipt = (wanted) => `the proof has no receipt for rendition "${wanted.rendition}"`;
+
+/**
+ * Looks a rendition up, and checks nothing.
+ * @param {Wanted} wanted
+ * @param {Chain} chain
+ */
+function originOf(wanted, { receipts, seal }) {
+  const own = receipts.find((r) => r.profile.name === wanted.rendition);
+  const derived = seal.derived.find((d) => d.name === wanted.rendition);
+  return { derived, receipt: own ?? receipts.find((r) => r.output === derived?.hash) };
+}
+
+/**
+ * Checks the links from the network's key to the source.
+ * @param {Wanted} wanted
+ * @param {Chain} chain
+ */
+function verifyInput(wanted, { channel, delegation, source, gateway }) {
+  const position = BigInt(wanted.position);
   if (!signs(wanted.network, channel)) throw new ForeignProof();
   check(
     gateway.role === roleRun && signs(wanted.network, gateway),
@@ -171,16 +305,22 @@ export function verifySegment(wanted, proof, segment) {
     signs(delegation ? gateway.key : channel.broadcaster, source),
     "the source is not signed by the broadcaster or its delegate",
   );
+}
 
-  const own = receipts.find((r) => r.profile.name === wanted.rendition);
-  const derived = seal.derived.find((d) => d.name === wanted.rendition);
-  const receipt = own ?? receipts.find((r) => r.output === derived?.hash);
-  const sourceDigest = sum(source.message);
-  const hash = sum(segment);
-  check(
-    receipt || wanted.rendition === (derived ? audioRendition : sourceRendition),
-    `the proof has no receipt for rendition "${wanted.rendition}"`,
-  );
+/**
+ * Checks the links from the source to the bytes.
+ * @param {Wanted} wanted
+ * @param {Chain} chain
+ * @param {string} sourceDigest for a part, its ID
+ * @param {Uint8Array} media
+ * @returns {Verdict}
+ */
+function verifyOutput(wanted, chain, sourceDigest, media) {
+  const { channel, delegation, source, gateway, seal } = chain;
+  const { receipt, derived } = originOf(wanted, chain);
+  const position = BigInt(wanted.position);
+  const hash = sum(media);
+  check(receipt || wanted.rendition === (derived ? audioRendition : sourceRendition), noReceipt(wanted));
   if (receipt) {
     check(
       receipt.source === sourceDigest && receipt.channel === wanted.channel && receipt.position === position,
@@ -204,7 +344,7 @@ export function verifySegment(wanted, proof, segment) {
     gateway: gateway.name,
     gatewayKey: gateway.key,
     hash,
-    bytes: segment.length,
+    bytes: media.length,
     time: Number(source.time),
     broadcast: Number(source.broadcast),
     madeAs: receipt?.profile.name ?? wanted.rendition,

@@ -1,14 +1,15 @@
 // Reads cases as JSON on stdin, and prints the player's verdict on each.
 import { json } from "node:stream/consumers";
 import { verify } from "../player/ed25519.js";
-import { verifySegment } from "../player/proof.js";
+import { verifyPart, verifySegment } from "../player/proof.js";
 
 const bytes = (base64) => Uint8Array.from(Buffer.from(base64, "base64"));
 
 function judge(c) {
   if (c.signature) return String(verify(bytes(c.key), bytes(c.message), bytes(c.signature)));
   try {
-    verifySegment(c, bytes(c.proof), bytes(c.data));
+    if ("served" in c) verifyPart(c, bytes(c.served));
+    else verifySegment(c, bytes(c.proof), bytes(c.data));
     return "";
   } catch (error) {
     return error.message;
