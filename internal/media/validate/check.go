@@ -20,6 +20,11 @@ func (e *Expectation) MaxBytes(profile proof.Profile) int {
 // timestamps. Every byte outside the video frames must be what an engine writes, the source's audio included.
 // It cannot tell whether the pictures are right.
 func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error) {
+	return e.check(profile, output, e.pictures(profile), &e.Info.Audio)
+}
+
+// check requires that the output has just these pictures and this audio.
+func (e *Expectation) check(profile proof.Profile, output []byte, pictures []mpegts.AccessUnit, audio *mpegts.Track) (Shape, error) {
 	if limit := e.MaxBytes(profile); len(output) > limit {
 		return Shape{}, fmt.Errorf("the output has %d bytes; the limit is %d", len(output), limit)
 	}
@@ -27,10 +32,10 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 	if err != nil {
 		return Shape{}, fmt.Errorf("the output is malformed: %w", err)
 	}
-	if err := e.checkVideo(profile, &got); err != nil {
+	if err := e.checkVideo(profile, &got, pictures); err != nil {
 		return Shape{}, err
 	}
-	if err := mpegts.Match(output, &got, &e.Info.Audio, e.Form.Descriptors); err != nil {
+	if err := mpegts.Match(output, &got, audio, e.Form.Descriptors); err != nil {
 		return Shape{}, fmt.Errorf("the output's audio is not the source's, or its packets are not as an engine writes them: %w", err)
 	}
 	frameRate := e.Source.Header().FrameRate
@@ -40,10 +45,10 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 	return shapeOf(&got, frameRate), nil
 }
 
-func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error {
-	units, frames := got.Video.Units, e.Slots(profile)
-	if len(units) != len(frames) {
-		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(frames))
+func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info, pictures []mpegts.AccessUnit) error {
+	units := got.Video.Units
+	if len(units) != len(pictures) {
+		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(pictures))
 	}
 	if len(units) == 0 {
 		return nil
@@ -58,30 +63,33 @@ func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error 
 	if width, height := e.Size(profile); picture.Width != width || picture.Height != height {
 		return fmt.Errorf("the output's picture is %dx%d, not %dx%d", picture.Width, picture.Height, width, height)
 	}
-	if e.Form.Copied {
-		for i, kept := range e.KeptUnits() {
-			if want := e.Info.Video.Units[kept]; units[i].PTS != want.PTS || units[i].DTS != want.DTS {
-				return wrongTime(i, units[i], want.PTS)
-			}
-		}
-		return nil
-	}
-	if !picture.Refresh || picture.PixelWidth != picture.PixelHeight || picture.Orientation != (h26x.Orientation{}) {
+	if !e.Form.Copied && (!picture.Refresh || picture.PixelWidth != picture.PixelHeight || picture.Orientation != (h26x.Orientation{})) {
 		return errors.New("the output does not begin with an upright keyframe of square pixels")
 	}
 	for i, unit := range units {
-		if want := frames[i].Time; unit.PTS != want || unit.DTS != want {
-			return wrongTime(i, unit, want)
+		if want := pictures[i]; unit.PTS != want.PTS || unit.DTS != want.DTS {
+			return fmt.Errorf("the output's frame %d is decoded at %d and shown at %d; the source shows it at %d", i, unit.DTS, unit.PTS, want.PTS)
 		}
 	}
 	return nil
 }
 
+// pictures returns the timestamps of a rendition's video frames, in decoding order.
+func (e *Expectation) pictures(profile proof.Profile) []mpegts.AccessUnit {
+	pictures := make([]mpegts.AccessUnit, 0, len(e.Times))
+	if e.Form.Copied {
+		for _, kept := range e.KeptUnits() {
+			pictures = append(pictures, e.Info.Video.Units[kept])
+		}
+		return pictures
+	}
+	for _, slot := range e.Slots(profile) {
+		pictures = append(pictures, mpegts.AccessUnit{PTS: slot.Time, DTS: slot.Time})
+	}
+	return pictures
+}
+
 // KeptUnits indexes the frames that are kept, in decoding order.
 func (e *Expectation) KeptUnits() []int {
 	return slices.Sorted(slices.Values(e.Shown[e.PreRoll : e.PreRoll+len(e.Times)]))
-}
-
-func wrongTime(i int, got mpegts.AccessUnit, want mpegts.Time) error {
-	return fmt.Errorf("the output's frame %d is decoded at %d and shown at %d; the source shows it at %d", i, got.DTS, got.PTS, want)
 }

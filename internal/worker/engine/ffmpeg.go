@@ -250,7 +250,7 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 	if len(source.shown) > 0 && slices.Max(source.shown) >= e.fed {
 		return fmt.Errorf("%w: its frames are too far out of order", ErrBadSource)
 	}
-	next := milestone{source.prefix.Ms, min(int(source.prefix.Frames), max(e.fed-preRoll-e.recipe.held(), 0)), e.writes}
+	next := milestone{source.prefix.Ms, min(int(source.prefix.Frames), max(e.fed-preRoll-validate.HeldFrames(&source.info), 0)), e.writes}
 	if e.ended = source.whole != nil; e.ended {
 		next.frames = int(source.prefix.Frames)
 		p.closeInput()

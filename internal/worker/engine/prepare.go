@@ -1,6 +1,9 @@
 package engine
 
-import "github.com/tombola-live/tombola/internal/media/h26x"
+import (
+	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/media/validate"
+)
 
 // This file has what an unusual picture needs before it is scaled. An ordinary one gets no filter from here.
 
@@ -30,14 +33,9 @@ const (
 // turnFilters are indexed by quarter turns anticlockwise.
 var turnFilters = [4][]string{1: {"transpose=cclock"}, 2: {"hflip", "vflip"}, 3: {"transpose=clock"}}
 
-// deinterlaces reports whether the source may have fields. The filter refuses the tiniest pictures.
-func (r *recipe) deinterlaces() bool {
-	return r.coding.Interlaced && min(r.picture.Width, r.picture.Height) >= 16
-}
-
 // prepare returns the filters that make the source's pictures progressive, upright and of the colour that they are tagged with.
 func (r *recipe) prepare() (filters []string) {
-	if r.deinterlaces() {
+	if validate.Deinterlaced(r.picture, r.coding) {
 		filters = append(filters, deinterlaceFilter)
 	}
 	if matrix := r.coding.Color.Matrix; r.isRGB() {

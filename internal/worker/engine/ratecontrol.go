@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 // A fresh encoder must divide a segment's bits between its keyframe and the rest before it has seen the rest.
@@ -56,7 +56,7 @@ func keyframeFactor(share, frameRate int) float64 {
 
 // keyframeShare returns the header's or, if it has none, that of the source's first frames. It reports false until they have come.
 func (a *arrival) keyframeShare() (percent int, known bool) {
-	const measuredTicks, usualShare = 400 * mpegts.TicksPerMs, 12
+	const usualShare = 12
 	if a.header.KeyframeShare > 0 {
 		return int(a.header.KeyframeShare), true
 	}
@@ -65,7 +65,7 @@ func (a *arrival) keyframeShare() (percent int, known bool) {
 	known = a.whole != nil
 	for i, unit := range track.Units {
 		meter.Add(track.Frame(i).Data, i == 0, unit.DTS.Sub(track.Units[max(i-1, 0)].DTS))
-		if unit.DTS.Sub(track.Units[0].DTS) >= measuredTicks {
+		if unit.DTS.Sub(track.Units[0].DTS) >= validate.ShareTicks {
 			known = true
 			break
 		}

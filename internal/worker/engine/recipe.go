@@ -84,9 +84,8 @@ type recipe struct {
 	decimator     func(proof.Profile) validate.Decimator
 	// skip counts the decoded frames that are pre-roll.
 	skip int
-	// reorder is how many frames the decoder may hold back. If strict, it holds all that the level allows.
-	reorder int
-	strict  bool
+	// strict says that the decoder holds back all the frames that the level allows.
+	strict bool
 	// dropsFirst says that all renditions drop the same frames, which then need not be scaled. A scaler has no memory, so no byte changes.
 	dropsFirst bool
 	layout
@@ -94,26 +93,11 @@ type recipe struct {
 
 func newRecipe(source *arrival, skip, keyframeShare int, layout layout) recipe {
 	h, info := &source.header, &source.info
-	r := recipe{
+	return recipe{
 		codec: info.Video.Codec, picture: info.Picture, coding: info.Coding,
-		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, layout: layout,
+		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, strict: validate.ReordersFully(info), layout: layout,
 		decimator: source.decimator, keyframeShare: keyframeShare,
 	}
-	// Left to guess how far frames are reordered, a decoder drops one whenever it has guessed too low.
-	if first := info.Video.Units[0]; info.Coding.Unstated {
-		if r.strict = first.PTS != first.DTS; !r.strict {
-			r.reorder = 1
-		}
-	}
-	return r
-}
-
-// held is how many frames go in before the first reaches the encoders.
-func (r *recipe) held() int {
-	if r.deinterlaces() {
-		return r.reorder + 1
-	}
-	return r.reorder
 }
 
 // encoderHolds counts the frames that x264 keeps back: one, until the next shows how long it lasts.
