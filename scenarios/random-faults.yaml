@@ -35,3 +35,5 @@ faults:
     on: [worker, worker, worker, referee]
     for_s: {min: 1, max: 8}
     gap_s: {min: 1, max: 3}
+targets:
+  allowances.charge_lost.share: {max: 0.05}

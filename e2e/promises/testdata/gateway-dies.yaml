@@ -7,6 +7,7 @@ channels:
 faults:
   death: {do: [kill], on: [gateway-1], at_s: 5, for_s: 10}
 targets:
+  allowances.charge_lost.cases: {max: 2}
   mishaps.stopped: {min: 1}
   mishaps.missigned: {min: 1}
   allowances.result_lost.share: {max: 0.02}

@@ -11,5 +11,6 @@ faults:
   # Then all do, so that publishers have nowhere better to go.
   all: {do: [cut], on: [all-gateway], from: [ledger-2], at_s: 7, for_s: 4}
 targets:
+  allowances.charge_lost.cases: {max: 2}
   allowances.bought_elsewhere.share: {max: 0.08}
   allowances.fetch_retried.share: {max: 0.075}

@@ -8,6 +8,7 @@ faults:
   second: {do: [pause], on: [gateway-2], at_s: 3, for_s: 8}
   third: {do: [pause], on: [gateway-3], at_s: 3, for_s: 8}
 targets:
+  allowances.charge_lost.cases: {max: 2}
   # At most the one segment that each channel had in flight.
   allowances.closed_after_fault.cases: {max: 16}
   allowances.gap_unopened.share: {max: 0.3}
