@@ -34,3 +34,4 @@ targets:
   allowances.closed_after_fault.cases: {max: 0}
   allowances.lost_in_flight.cases: {max: 0}
   allowances.lost_other_fault.cases: {max: 0}
+  allowances.charge_lost.cases: {max: 0}

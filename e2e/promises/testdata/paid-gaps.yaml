@@ -13,7 +13,3 @@ faults:
 targets:
   refunds.repaid: {min: 1}
   refunds.pending: {max: 0}
-  allowances.gap_without_leader.cases: null
-  allowances.gap_unopened.share: null
-  allowances.fetch_retried.share: null
-  allowances.bought_elsewhere.share: null

@@ -109,11 +109,15 @@ func (a *audit) respites(from record.Time) []record.Time {
 	return times
 }
 
-// canFile reports whether a referee's verdict had a path to the ledger: its own, or through a gateway.
+// canFile reports whether a referee's verdict had a path to the ledger: its own, or through one gateway or two.
 func (a *audit) canFile(referee string, from, to record.Time) bool {
-	return !a.faulted(referee, from, to) && !a.cutFromLedger(referee, from, to) || slices.ContainsFunc(a.run.Gateways, func(gateway string) bool {
-		return a.reaches(referee, gateway, from-recovery, to) && !a.cutFromLedger(gateway, from, to)
-	})
+	files := func(node string) bool { return !a.faulted(node, from, to) && !a.cutFromLedger(node, from, to) }
+	throughGateway := func(next func(string) bool) func(string) bool {
+		return func(node string) bool {
+			return slices.ContainsFunc(a.run.Gateways, func(gateway string) bool { return a.reaches(node, gateway, from-recovery, to) && next(gateway) })
+		}
+	}
+	return files(referee) || throughGateway(files)(referee) || throughGateway(throughGateway(files))(referee)
 }
 
 func (a *audit) checkBans() {

@@ -12,12 +12,17 @@ import (
 // lateSender is the least that a sender must have held a segment up, if a gateway finds it over a second old.
 const lateSender = time.Second - transit
 
+// chargeWithin is how long after its listing shows a charge may take to reach the ledger.
+const chargeWithin = time.Second
+
 // A use is what a task's tickets paid for.
 type use uint8
 
 const (
 	// listedJob covers the job's checks and hedges too.
 	listedJob use = iota
+	// listedAtFailure is a listed job whose gateway failed before it could have lodged the charge.
+	listedAtFailure
 	// networksWaste was neither listed by its gateway, nor lost by its sender.
 	networksWaste
 	// eitherUse is its own sender's waste, which a gateway in doubt may refund, or a use that the record does not show.
@@ -58,8 +63,24 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 		return networksWaste
 	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }):
 		return eitherUse
+	case c.mayLoseCharge(c.run.Gateways[r.Gateway], s.madeAt(), seen.read.Received+chargeWithin):
+		return listedAtFailure
 	}
 	return listedJob
+}
+
+// mayLoseCharge reports whether a gateway failed while it held a charge, which it would have lodged between two times.
+// One that lives keeps its charges through a fault of the ledger, so that alone explains nothing.
+func (a *audit) mayLoseCharge(gateway string, from, to record.Time) bool {
+	for limit := to + a.bookLife(); to < limit && a.outOfTouch(gateway, to-chargeWithin, to); {
+		to += chargeWithin
+	}
+	if a.faulted(gateway, from, to, deaths...) {
+		return true
+	}
+	// A gateway that was away for long finds its listing gone from the playlist, or its prize refunded.
+	long := from + recovery
+	return long < to && (a.faulted(gateway, long, to) || a.cutFromLedger(gateway, long, to))
 }
 
 // senderWasted reports whether the sender of a slot's only segment may have kept it from being listed.
@@ -92,25 +113,21 @@ func (b *book) checkCharge(winner *issued) {
 	}
 	switch b.last.Charge {
 	case tombolav1.Book_CHARGE_CHARGED:
+		b.breaks(listingCharged, false) // So that an allowance's share is of all prizes.
 		// A hedge that was never read is charged with its job, and stands if its gateway dies before voiding it.
 		unreadHedge := winner == nil && slices.ContainsFunc(b.gateways(), func(gateway string) bool { return len(b.faults[gateway]) > 0 })
 		if b.breaks(chargedForCause, u == networksWaste && !unreadHedge) {
 			b.report(chargedForCause, "%s charged %s %d for %s, whose job that gateway did not list", b, b.last.Account, b.last.Prize, what)
 		}
 	case tombolav1.Book_CHARGE_REFUNDED, tombolav1.Book_CHARGE_FLAGGED:
-		if b.breaks(listingCharged, u == listedJob && winner.delivered) && !b.excuse(b.whyNotCharged(winner)) {
+		switch listed := u == listedJob || u == listedAtFailure; {
+		case !b.breaks(listingCharged, listed && winner.delivered):
+		case u == listedAtFailure:
+			b.excuse(chargeLost)
+		default:
 			b.report(listingCharged, "%s has a prize of %d that is %s, though %s was listed", b, b.last.Prize, b.last.Charge, what)
 		}
 	}
-}
-
-// whyNotCharged allows for a gateway that failed between a listing and its charge.
-func (b *book) whyNotCharged(t *issued) allowance {
-	until := t.At + arrival + taskLife
-	if b.outOfTouch(b.run.Gateways[t.Gateway], t.At, until) {
-		return chargeLost
-	}
-	return none
 }
 
 // checkRefunds holds each account's refunds against its books. The ledger remembers every paid book of a run.

@@ -45,6 +45,21 @@ func TestWhoBearsAPrize(t *testing.T) {
 			w.refund()
 			return func() { w.fault("kill", "gateway-1", 550*ms, 3*sec) }
 		}},
+		{"a death long after the listing loses no charge, unless the ledger was down meanwhile", []rule{listingCharged}, func(w *world) mend {
+			w.refund()
+			w.fault("kill", "gateway-1", 3*sec, 4*sec)
+			return func() { w.fault("kill", "ledger-1", 550*ms, 2*sec) }
+		}},
+		{"a fault of the ledger alone loses no charge", []rule{listingCharged}, func(w *world) mend {
+			w.refund()
+			w.fault("kill", "ledger-1", 550*ms, 2*sec)
+			return func() { w.fault("kill", "gateway-1", 3*sec, 4*sec) }
+		}},
+		{"a short pause loses no charge", []rule{listingCharged}, func(w *world) mend {
+			w.refund()
+			pause := w.fault("pause", "gateway-1", 550*ms, 2*sec)
+			return func() { pause.Ended = 9 * sec }
+		}},
 		{"a refund is overdue", []rule{refundedOnce}, func(w *world) mend {
 			w.book.Charge, w.ledger.Round = tombolav1.Book_CHARGE_OPEN, 35
 			return func() { w.ledger.Round = 34 }

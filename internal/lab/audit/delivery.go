@@ -21,10 +21,26 @@ func (r *attempt) delivered() bool {
 	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong)
 }
 
+// linkStalled reports whether an attempt's worker may have left its link unread or unwritten between two times.
+func (a *audit) linkStalled(r *attempt, from, to record.Time) bool {
+	return a.during(a.linkStalls[link{r.Worker, r.Gateway}], from, to)
+}
+
+// onWire returns the earliest and the latest that a message can have crossed the wire, which an attempt's worker recorded at a time.
+func (a *audit) onWire(r *attempt, recorded record.Time) span {
+	bounds := span{recorded, recorded}
+	for _, s := range a.linkStalls[link{r.Worker, r.Gateway}] {
+		if s.began <= recorded && recorded <= s.ended {
+			bounds = span{min(bounds.began, s.began), max(bounds.ended, s.ended)}
+		}
+	}
+	return bounds
+}
+
 // heldUp reports whether a fault of an attempt's worker, gateway or link may have delayed a message between two times.
 func (a *audit) heldUp(r *attempt, from, to record.Time) bool {
 	worker, gateway := a.ends(r)
-	return !a.reaches(worker, gateway, from, to)
+	return !a.reaches(worker, gateway, from, to) || a.linkStalled(r, from, to)
 }
 
 // linkEnd is when the link that carried an attempt's task ended, or Never.
@@ -60,7 +76,7 @@ func (a *audit) lossDelay(r *attempt) time.Duration {
 // arrivedBy is the latest that an attempt's result can have reached its gateway, if it did.
 func (a *audit) arrivedBy(r *attempt) record.Time {
 	worker, gateway := a.ends(r)
-	by := r.reply.At + transit + a.lossDelay(r)
+	by := a.onWire(r, r.reply.At).ended + transit + a.lossDelay(r)
 	spans := slices.Concat(a.stalls(worker, gateway), a.spans(worker, "pause"), a.spans(gateway, "pause"))
 	for again := true; again; {
 		again = false
@@ -84,7 +100,7 @@ func (a *audit) mayBeLost(r *attempt) bool {
 // mayBeLate reports whether an attempt's result may have reached the gateway only after the segment's outputs were chosen.
 // The gateway will then have cancelled the attempt, before it read the result.
 func (c *channel) mayBeLate(s *slot, r *attempt) bool {
-	return r.cancelled != record.Never && r.cancelled <= c.arrivedBy(r)+crossing && !c.before(c.arrivedBy(r), s.madeAt())
+	return r.cancelled != record.Never && c.onWire(r, r.cancelled).began <= c.arrivedBy(r)+crossing && !c.before(c.arrivedBy(r), s.madeAt())
 }
 
 // madeAt is the earliest that all of the listed outputs had been made, and so that any can have been listed.

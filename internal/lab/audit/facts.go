@@ -31,6 +31,8 @@ type audit struct {
 	findings map[uint32][]*record.Finding
 	// disconnects has, in no order, when each link ended.
 	disconnects map[link][]record.Time
+	// linkStalls has when each link's worker may have left its messages unread or unwritten.
+	linkStalls map[link][]span
 	// covered has the results that must be paid even if they were late.
 	covered map[record.TaskKey]bool
 	// doubts has the right results that may not have been earned, and why.
@@ -59,7 +61,7 @@ func newAudit(run *record.Run) *audit {
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
-		disconnects: map[link][]record.Time{}, covered: map[record.TaskKey]bool{},
+		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, covered: map[record.TaskKey]bool{},
 		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
 	}
 	for i, w := range run.Workers {
@@ -173,6 +175,9 @@ func (a *audit) keep(e record.Event) {
 		if cheat, ok := a.workers[e.Cheat]; ok {
 			a.findings[cheat] = append(a.findings[cheat], e)
 		}
+	case *record.LinkStall:
+		l := link{e.Worker, e.Gateway}
+		a.linkStalls[l] = append(a.linkStalls[l], span{e.Began, e.Ended})
 	case *record.Disconnect:
 		l := link{e.Worker, e.Gateway}
 		a.disconnects[l] = append(a.disconnects[l], e.At)

@@ -92,9 +92,9 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 func (c *channel) wantedAt(s *slot, r *attempt) record.Time {
 	refereed := slices.ContainsFunc(s.attempts, func(o *attempt) bool { return o.Rendition == r.Rendition && c.run.Workers[o.Worker].Referee })
 	if refereed || r.cancelled != record.Never || !c.before(c.arrivedBy(r), c.linkEnd(r)) {
-		return r.At
+		return c.onWire(r, r.At).began
 	}
-	return r.reply.At
+	return c.onWire(r, r.reply.At).began
 }
 
 // mayHaveFailed reports whether an attempt's gateway had cause to lose the segment to another by a time: a fault of its

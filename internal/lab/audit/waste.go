@@ -22,7 +22,7 @@ func (c *channel) checkListable(s *slot) {
 		case !c.breaks(listable, c.before(since, r.At)):
 		case grace == notice && !c.before(since+notice, r.At):
 			c.excuse(workBeforeNotice)
-		case !c.before(since+grace+c.lossDelay(r), r.At), !c.before(since+grace, s.firstBegan()) && c.delayed(r, since):
+		case !c.before(since+grace+c.lossDelay(r), c.onWire(r, r.At).began), !c.before(since+grace, s.firstBegan()) && c.delayed(r, since):
 			c.excuse(workInTransit)
 		default:
 			c.report(listable, "%s began %s at %s, though %s%s", c.run.Gateways[r.Gateway], c.job(r.Position, r.Rendition), at(r.At), cause, c.course(s))

@@ -33,8 +33,9 @@ type link struct {
 	last    message
 	// recorder is nil except for real video.
 	recorder *recorder
-	// used says that a task has come. Only the reader touches it.
-	used bool
+	// used says that a task has come.
+	used   atomic.Bool
+	stalls stallWatch
 }
 
 type message struct {
@@ -45,7 +46,8 @@ type message struct {
 }
 
 func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
-	l := &link{Conn: conn, agent: a, gateway: gateway}
+	l := &link{Conn: conn, agent: a, gateway: gateway, stalls: stallWatch{readUpTo: time.Now(), writtenUpTo: time.Now()}}
+	go l.watchStalls()
 	a.dropIntents(gateway)
 	if a.scenario.RealVideo() {
 		l.recorder = &recorder{recordings: map[work.TaskID]*recording{}}
@@ -123,13 +125,14 @@ func (l *link) gatewayIndex() uint16 { return uint16(slices.Index(l.agent.Gatewa
 
 // noteEnd records the error that ends the link. One that never had a task may end before there is a clock.
 func (l *link) noteEnd(err error) {
-	if err != nil && l.used {
+	if err != nil && l.used.Load() {
+		l.endStalls()
 		l.agent.record.Write(&record.Disconnect{Worker: l.agent.index, Gateway: l.gatewayIndex(), At: l.agent.clock().Now()})
 	}
 }
 
 func (l *link) noteAssign(assign *work.Assign) {
-	l.used = true
+	l.used.Store(true)
 	channel, _ := scenario.ChannelIndex(assign.Header.Channel)
 	now := l.agent.clock().Now() // The report knows one assignment's tasks by their time.
 	for _, t := range assign.Tasks {
@@ -260,6 +263,7 @@ func (l *link) deliver() {
 		case m := <-l.delayed:
 			time.Sleep(time.Until(m.at))
 			_ = l.Conn.Send(m.kind, m.head, m.payload...) // A broken link also fails its reader.
+			l.noteStall(m.at, time.Now())
 		}
 	}
 }

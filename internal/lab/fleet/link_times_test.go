@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -12,17 +13,14 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// The audit takes a worker's times for those of the wire. See journal/bugs/payments/starved-worker-misleads-audit.md.
+// starvation is longer than the audit allows a message.
+const starvation = 600 * time.Millisecond
 
-// starvation is longer than any test takes, so real time cannot blur what came before it and after.
-const starvation = time.Hour
-
-// A tappedPair is a worker's link and its gateway's end, with a clock that the test moves.
+// A tappedPair is a worker's link and its gateway's end.
 type tappedPair struct {
 	*link
 	gatewayEnd *transport.Conn
@@ -50,50 +48,97 @@ func newTappedPair(t *testing.T) *tappedPair {
 	t.Cleanup(conn.Close)
 
 	a := &agent{machine: &machine{Part: Part{Worker: scenario.Worker{Strategy: scenario.Honest}}, process: new(process)}}
+	a.scenario = new(scenario.Scenario)
 	a.clock = func() record.Clock { return record.NewClock(p.zero) }
 	a.record, err = record.Create(p.dir, "worker")
 	require.NoError(t, err)
-	p.link, p.gatewayEnd = &link{Conn: conn, agent: a}, <-accepted
+	p.link, p.gatewayEnd = a.tapLink("gateway", conn).(*link), <-accepted
 	return p
 }
 
-func (p *tappedPair) starve() { p.zero = p.zero.Add(-starvation) }
-
-// onlyEvent ends the record.
-func (p *tappedPair) onlyEvent(t *testing.T) record.Event {
+// requireStall ends the link and the record, which must then show a stall at each instant between two.
+func (p *tappedPair) requireStall(t *testing.T, from, to record.Time) {
+	p.gatewayEnd.Close()
+	_, err := p.Next()
+	require.Error(t, err)
+	p.Close()
 	require.NoError(t, p.agent.record.Close())
-	var events []record.Event
-	require.NoError(t, record.Read(p.dir, func(e record.Event) { events = append(events, e) }))
-	require.Len(t, events, 1)
-	return events[0]
+	var stalls []*record.LinkStall
+	require.NoError(t, record.Read(p.dir, func(e record.Event) {
+		if stall, ok := e.(*record.LinkStall); ok {
+			stalls = append(stalls, stall)
+		}
+	}))
+	for at := from; at <= to; at += time.Millisecond {
+		require.True(t, slices.ContainsFunc(stalls, func(s *record.LinkStall) bool { return s.Began <= at && at <= s.Ended }), "no stall at %s", at)
+	}
 }
 
-func TestTaskIsRecordedAsOfItsArrivalThoughItsWorkerIsStarved(t *testing.T) {
-	const symptom = "the task has the time at which it was read"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	p := newTappedPair(t)
+// assign returns once a task has reached the worker's kernel.
+func (p *tappedPair) assign(t *testing.T) {
 	before := p.Arrived()
 	require.NoError(t, p.gatewayEnd.Send(work.KindAssign, &work.Assign{Tasks: []work.Task{{ID: 1, Profile: ladder[0]}}}))
 	require.Eventually(t, func() bool { return p.Arrived() > before }, time.Minute, time.Millisecond)
-	p.starve()
+}
+
+// starve does nothing for a while, and returns from when to when.
+func (p *tappedPair) starve() (from, to record.Time) {
+	from = p.agent.clock().Now()
+	time.Sleep(starvation)
+	return from, p.agent.clock().Now()
+}
+
+func TestTaskIsRecordedAsOfItsArrivalThoughItsWorkerIsStarved(t *testing.T) {
+	p := newTappedPair(t)
+	p.assign(t)
+	arrived, read := p.starve()
 	_, err := p.Next()
 	require.NoError(t, err)
-	require.Less(t, p.onlyEvent(t).(*record.Task).At, starvation, symptom)
+	p.requireStall(t, arrived, read)
 }
 
 func TestResultIsRecordedAsOfItsDepartureThoughItsWorkerIsStarved(t *testing.T) {
-	const symptom = "the result has the time at which it was queued"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	p := newTappedPair(t)
-	p.delayed = make(chan message, 1) // It waits for another goroutine, as all but the first of a burst do.
+	p.assign(t)
+	reading := p.keepReading()
+	p.delayed = make(chan message, 2) // It waits for another goroutine, as all but the first of a burst do.
 	require.NoError(t, p.Send(work.KindResult, &work.Result{ID: 1}))
-	p.starve()
+	require.NoError(t, p.Send(work.KindHeartbeat, &work.Load{}))
+	queued, left := p.starve()
 	go p.deliver()
-	_, err := p.gatewayEnd.Next()
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, p.onlyEvent(t).(*record.Reply).At, starvation, symptom)
+	for range 2 {
+		_, err := p.gatewayEnd.Next()
+		require.NoError(t, err)
+	}
+	p.gatewayEnd.Close()
+	reading.Wait()
+	p.requireStall(t, queued, left)
+}
+
+// keepReading reads the worker's end until the link ends.
+func (p *tappedPair) keepReading() *sync.WaitGroup {
+	reading := new(sync.WaitGroup)
+	reading.Go(func() {
+		for err := error(nil); err == nil; {
+			_, err = p.Next()
+		}
+	})
+	return reading
+}
+
+// Otherwise every link would be one long stall, which excuses everything.
+func TestALinkThatKeepsUpIsSeenTo(t *testing.T) {
+	p := newTappedPair(t)
+	p.assign(t)
+	defer p.keepReading().Wait()
+	defer p.gatewayEnd.Close()
+	require.NoError(t, p.Send(work.KindResult, &work.Result{ID: 1}))
+	require.Eventually(t, func() bool {
+		p.probeStalls()
+		asked := time.Now()
+		p.probeStalls()
+		p.stalls.mu.Lock()
+		defer p.stalls.mu.Unlock()
+		return p.stalls.readUpTo.After(asked) && p.stalls.writtenUpTo.After(asked)
+	}, time.Minute, time.Millisecond)
 }

@@ -13,8 +13,8 @@
 // A [Time] counts from the end of the warm-up, so the warm-up is negative. It is taken on the
 // monotonic clock of a lab process, never from a node under test. On one machine, times of
 // different processes agree within microseconds; on several, within [Run.ClockError]. A request
-// took effect between its Sent and its Received. A paused worker notes a frame when it wakes,
-// not when the frame was sent: the [Fault] events say when that was so.
+// took effect between its Sent and its Received. A paused or starved worker notes a frame when it wakes,
+// not when the frame was sent: the [Fault] and [LinkStall] events say when that was so.
 //
 // # What there is for each promise
 //

@@ -36,7 +36,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
 	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
 	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](), reflect.TypeFor[Trailer](), reflect.TypeFor[Repay](),
-	reflect.TypeFor[Stage](), reflect.TypeFor[LedgerCount](),
+	reflect.TypeFor[Stage](), reflect.TypeFor[LedgerCount](), reflect.TypeFor[LinkStall](),
 }
 
 func kindOf(e Event) byte {
