@@ -82,8 +82,8 @@ func (c networkInit) Run(w io.Writer) error {
 }
 
 type networkIssue struct {
-	Role string `arg:"" help:"ledger, gateway, referee or admin." enum:"ledger,gateway,referee,admin"`
-	Name name   `arg:"" help:"The node's name. No two ledger nodes, or gateways, may share one."`
+	Role string `arg:"" help:"ledger, gateway, ingest, recorder, referee or admin." enum:"ledger,gateway,ingest,recorder,referee,admin"`
+	Name name   `arg:"" help:"The node's name. No two nodes of a role may share one."`
 	Out  string `help:"Where to write the key." required:"" placeholder:"FILE"`
 	Location
 	Key string `help:"The network's secret key, in place of the folder's." placeholder:"FILE"`
@@ -103,7 +103,10 @@ func (c networkIssue) Run(w io.Writer) error {
 	if root.Key() != network.Key {
 		return fmt.Errorf("%s is not the secret key of the network in %s", path, c.networkFile())
 	}
-	roles := map[string]proof.Role{"ledger": proof.RoleLedger, "gateway": proof.RoleGateway, "referee": proof.RoleReferee, "admin": proof.RoleAdmin}
+	roles := map[string]proof.Role{
+		"ledger": proof.RoleLedger, "gateway": proof.RoleGateway, "ingest": proof.RoleIngest, "recorder": proof.RoleRecorder,
+		"referee": proof.RoleReferee, "admin": proof.RoleAdmin,
+	}
 	id := identity.Issue(root.Signer, roles[c.Role], string(c.Name))
 	if err := id.SaveNew(c.Out); err != nil {
 		return err

@@ -24,6 +24,7 @@ type Role string
 const (
 	Ledger  Role = "ledger"
 	Gateway Role = "gateway"
+	Ingest  Role = "ingest"
 	Referee Role = "referee"
 	Worker  Role = "worker"
 )
@@ -42,7 +43,7 @@ func (r Role) Ports() int {
 	switch r {
 	case Ledger:
 		return linkPort + 1
-	case Gateway:
+	case Gateway, Ingest:
 		return srtPort + 1
 	default:
 		return opsPort + 1
@@ -109,12 +110,12 @@ func (n *Node) Link() string { return n.address(linkPort) }
 // URL is a gateway's public base URL.
 func (n *Node) URL() string { return "http://" + n.address(httpPort) }
 
-// RTMPURL is where an encoder sends RTMP to this gateway.
+// RTMPURL is where an encoder sends RTMP to this ingest process or gateway.
 func (n *Node) RTMPURL(streamKey string) string {
 	return "rtmp://" + n.address(rtmpPort) + "/live/" + streamKey
 }
 
-// SRTURL is where an encoder sends SRT to this gateway.
+// SRTURL is where an encoder sends SRT to this ingest process or gateway.
 func (n *Node) SRTURL(streamKey string) string {
 	return srt.URL(n.address(srtPort), streamKey)
 }
@@ -138,7 +139,7 @@ func (n *Node) create(network *proof.Signer) error {
 		return err
 	}
 	id := identity.New()
-	roles := map[Role]proof.Role{Ledger: proof.RoleLedger, Gateway: proof.RoleGateway, Referee: proof.RoleReferee}
+	roles := map[Role]proof.Role{Ledger: proof.RoleLedger, Gateway: proof.RoleGateway, Ingest: proof.RoleIngest, Referee: proof.RoleReferee}
 	if role, ok := roles[n.Role]; ok {
 		id = identity.Issue(network, role, n.Name)
 	}
@@ -161,6 +162,8 @@ func (n *Node) WriteConfig() error {
 			"http": n.listen(httpPort), "url": n.URL(),
 			"rtmp": n.listen(rtmpPort), "srt": n.listen(srtPort),
 		})
+	case Ingest:
+		maps.Copy(section, Settings{"host": n.Host, "rtmp": n.listen(rtmpPort), "srt": n.listen(srtPort)})
 	default:
 		name, section["dir"] = Worker, "data"
 	}

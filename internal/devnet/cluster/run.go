@@ -174,6 +174,7 @@ func Stop(ctx context.Context, nodes ...*Node) error {
 // Stop drains every node, each before those that it relies on.
 func (c *Cluster) Stop(ctx context.Context) error {
 	return errors.Join(
+		Stop(ctx, c.Ingests...),
 		Stop(ctx, c.Gateways...),
 		Stop(ctx, slices.Concat(c.Workers, c.Referees)...),
 		Stop(ctx, c.Ledgers...),

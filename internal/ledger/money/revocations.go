@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -15,8 +16,12 @@ type holder struct{ role, name string }
 func holderOf(h *pb.Holder) holder { return holder{h.Role, h.Name} }
 
 func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
-	if !slices.Contains([]string{"ledger", "gateway", "referee", "admin"}, h.Role) {
-		return nil, Refuse(Invalid, "role %.80q is not ledger, gateway, referee or admin", h.Role)
+	roles := []string{"ledger", "gateway", "referee", "admin"}
+	if s.since(version6) {
+		roles = append(roles, "ingest", "recorder")
+	}
+	if !slices.Contains(roles, h.Role) {
+		return nil, Refuse(Invalid, "role %.80q is not one of %s", h.Role, strings.Join(roles, ", "))
 	}
 	if err := CheckName(h.Role, h.Name); err != nil || s.revoked[holderOf(h)] != nil {
 		return h, err
