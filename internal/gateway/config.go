@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"net"
 	"net/url"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest/ports"
 )
 
 // Config is a gateway's settings.
@@ -103,8 +103,8 @@ func (c *Config) complete() error {
 	if c.AuthWebhook+c.EventWebhook != "" && c.WebhookSecret == "" {
 		return errors.New("a webhook needs gateway.webhook_secret, or your service could not tell its requests from anyone's; make one with `openssl rand -base64 32`")
 	}
-	if c.IngestHost != "" && net.ParseIP(c.IngestHost) == nil && !hostName.MatchString(c.IngestHost) {
-		return fmt.Errorf("gateway.ingest_host is %.80q; give a host alone, with no scheme or port, such as ingest.example.com", c.IngestHost)
+	if err := ports.CheckHost("gateway.ingest_host", c.IngestHost); c.IngestHost != "" && err != nil {
+		return err
 	}
 	c.CDNURL = strings.TrimRight(c.CDNURL, "/")
 	host, _, err := net.SplitHostPort(c.AdvertiseLink)
@@ -118,15 +118,6 @@ func (c *Config) complete() error {
 		}
 	}
 	return nil
-}
-
-var hostName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,253}$`)
-
-// portOf returns 0 for an address that is turned off.
-func portOf(address string) uint32 {
-	_, text, _ := net.SplitHostPort(address)
-	port, _ := strconv.ParseUint(text, 10, 16)
-	return uint32(port)
 }
 
 func reachable(host string) bool { return host != "" && !net.ParseIP(host).IsUnspecified() }

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
@@ -43,6 +44,7 @@ type gateway struct {
 	memory  *budget.Budget
 	intake  *ingest.Server
 	uploads *upload.Server
+	ingests status.Ingests
 }
 
 func open(config Config) (*gateway, error) {
@@ -96,7 +98,7 @@ func (g *gateway) join(ctx context.Context) error {
 	key := g.Incarnation.Key()
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
-		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT), RtmpsPort: portOf(g.config.RTMPS),
+		RtmpPort: ports.Number(g.config.RTMP), SrtPort: ports.Number(g.config.SRT), RtmpsPort: ports.Number(g.config.RTMPS),
 		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL, HttpsUrl: g.config.httpsURL,
 	})
 	if err == nil {

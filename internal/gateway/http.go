@@ -4,17 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"syscall"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/transport/certfile"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
@@ -22,12 +18,10 @@ const (
 	// HTTP connections and streams have their share of memory_mb, less some for the program itself.
 	programBytes = 9 << 20
 	mostWaiting  = 4096
-	// A renewed certificate is in use within certificateCheck.
-	certificateCheck = 10 * time.Second
 )
 
 // serveHTTP serves HTTP/1.1 and HTTP/2 on the http and https ports, until stop is called.
-func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
+func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func()) {
 	files := fileLimit()
 	var lobby uint64
 	if ports.https != nil {
@@ -89,25 +83,7 @@ func loadTLS(config Config) (*tls.Config, error) {
 	if config.TLSCert == "" || config.TLSKey == "" {
 		return nil, errors.New("gateway.https and gateway.rtmps need a certificate; set gateway.tls_cert and gateway.tls_key to its PEM files")
 	}
-	var current atomic.Pointer[tls.Certificate]
-	load := func() error {
-		certificate, err := tls.LoadX509KeyPair(config.TLSCert, config.TLSKey)
-		if err != nil {
-			return fmt.Errorf("gateway.tls_cert and gateway.tls_key must be a certificate and its key, in PEM: %w", err)
-		}
-		current.Store(&certificate)
-		return nil
-	}
-	reload := rate.Sometimes{Interval: certificateCheck}
-	return &tls.Config{
-		NextProtos: []string{"h2", "http/1.1"},
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			reload.Do(func() {
-				if err := load(); err != nil {
-					slog.Warn("kept the last certificate", "error", err)
-				}
-			})
-			return current.Load(), nil
-		},
-	}, load()
+	secure, err := certfile.Load("gateway", config.TLSCert, config.TLSKey)
+	secure.NextProtos = []string{"h2", "http/1.1"}
+	return secure, err
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/transport/certfile"
 )
 
 func writeCertificate(t *testing.T, path string, serial int64) {
@@ -39,7 +41,7 @@ func TestARenewedCertificateIsTakenUpAndABrokenOneIsNot(t *testing.T) {
 		config, err := loadTLS(Config{TLSCert: path, TLSKey: path})
 		require.NoError(t, err)
 		served := func() int64 {
-			time.Sleep(certificateCheck)
+			time.Sleep(certfile.CheckEvery)
 			certificate, err := config.GetCertificate(nil)
 			require.NoError(t, err)
 			return certificate.Leaf.SerialNumber.Int64()

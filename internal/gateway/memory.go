@@ -8,7 +8,6 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -35,14 +34,11 @@ func sharesOf(memoryMB int) shares {
 
 // machineMemoryMB returns half of what the machine or the process's cgroup has, which leaves room for other nodes beside it.
 func machineMemoryMB() (int, error) {
-	bytes, err := memlimit.FromSystem()
+	machine, err := budget.MachineMB()
 	if err != nil {
 		return 0, fmt.Errorf("this machine's memory is not known; set gateway.memory_mb: %w", err)
 	}
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		bytes = min(bytes, limit)
-	}
-	return max(int(bytes>>20/2), leastMemoryMB), nil
+	return max(machine/2, leastMemoryMB), nil
 }
 
 func budgetMetric(memory *budget.Budget) prometheus.Collector {

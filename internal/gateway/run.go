@@ -19,8 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
-	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/web"
 )
@@ -39,8 +38,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.ledger.Close()
-	ports, err := listen(config)
-	defer ports.close()
+	bound, err := listen(config)
+	defer bound.close()
 	if err != nil {
 		return err
 	}
@@ -74,30 +73,23 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
-		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
-		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
+		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, &g.ingests, g.Awake), g.uploads.Forwarded)
+		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.withIngestLink(vitals), g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(life, cancel)
-	err = g.serve(ctx, ports)
+	err = g.serve(ctx, bound)
 	stop()
 	return errors.Join(err, core.Wait())
 }
 
 // serve runs the public ports, and then drains.
-func (g *gateway) serve(ctx context.Context, ports ports) error {
-	defer g.serveHTTP(ports, g.routes())()
+func (g *gateway) serve(ctx context.Context, bound listeners) error {
+	defer g.serveHTTP(bound, g.routes())()
 	encoders, ctx := errgroup.WithContext(ctx)
-	for _, l := range []net.Listener{ports.rtmp, ports.rtmps} {
-		if l != nil {
-			encoders.Go(func() error { return rtmp.Serve(ctx, g.intake, l) })
-		}
-	}
-	if ports.srt != nil {
-		encoders.Go(func() error { return srt.Serve(ctx, g.intake, ports.srt) })
-	}
+	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.intake) })
 	if g.config.Health != nil {
 		g.config.Health(g.Peers.Health)
 	}
@@ -135,48 +127,41 @@ func (g *gateway) routes() http.Handler {
 	return mux
 }
 
-type ports struct {
-	http, https, link, rtmp, rtmps net.Listener
-	tls                            *tls.Config
-	srt                            *srt.Listener
+type listeners struct {
+	http, https, link net.Listener
+	tls               *tls.Config
+	encoders          *ports.Ports
 }
 
 // listen binds before joining, so that a second gateway of one name does not displace the first.
-func listen(config Config) (p ports, err error) {
-	if p.link, err = transport.Listen(config.Link); err != nil {
-		return p, fmt.Errorf("gateway.link: %w", err)
+func listen(config Config) (l listeners, err error) {
+	if l.link, err = transport.Listen(config.Link); err != nil {
+		return l, fmt.Errorf("gateway.link: %w", err)
 	}
 	if config.HTTPS+config.RTMPS != "" {
-		p.tls, err = loadTLS(config)
-	}
-	bind := func(key, address string) (l net.Listener) {
-		if err == nil && (address != "" || key == "http") {
-			if l, err = net.Listen("tcp", address); err != nil {
-				err = fmt.Errorf("gateway.%s: %w", key, err)
-			}
-		}
-		return l
-	}
-	p.http, p.https, p.rtmp = bind("http", config.HTTP), bind("https", config.HTTPS), bind("rtmp", config.RTMP)
-	if l := bind("rtmps", config.RTMPS); l != nil {
-		// Encoders name no protocol, or one that the https port does not have.
-		p.rtmps = tls.NewListener(l, &tls.Config{GetCertificate: p.tls.GetCertificate})
-	}
-	if config.SRT != "" && err == nil {
-		if p.srt, err = srt.Listen(config.SRT); err != nil {
-			err = fmt.Errorf("gateway.srt: %w", err)
+		if l.tls, err = loadTLS(config); err != nil {
+			return l, err
 		}
 	}
-	return p, err
+	if l.http, err = net.Listen("tcp", config.HTTP); err != nil {
+		return l, fmt.Errorf("gateway.http: %w", err)
+	}
+	if config.HTTPS != "" {
+		if l.https, err = net.Listen("tcp", config.HTTPS); err != nil {
+			return l, fmt.Errorf("gateway.https: %w", err)
+		}
+	}
+	l.encoders, err = ports.Listen(ports.Config{Section: "gateway", RTMP: config.RTMP, RTMPS: config.RTMPS, SRT: config.SRT, TLS: l.tls})
+	return l, err
 }
 
-func (p ports) close() {
-	if p.srt != nil {
-		p.srt.Close()
+func (l listeners) close() {
+	if l.encoders != nil {
+		l.encoders.Close()
 	}
-	for _, l := range []net.Listener{p.http, p.https, p.link, p.rtmp, p.rtmps} {
-		if l != nil {
-			_ = l.Close()
+	for _, listener := range []net.Listener{l.http, l.https, l.link} {
+		if listener != nil {
+			_ = listener.Close()
 		}
 	}
 }

@@ -153,7 +153,7 @@ func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
 		return Result{}, err
 	}
 	return b.server.Pipeline.Submit(ctx, Segment{
-		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true, Upload: f.upload,
+		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true, Pinned: true, Encoder: b.request, Upload: f.upload,
 		Overdue: b.unanswered.Overdue(f.name()), Opened: func() { f.accepted.Store(true) },
 	})
 }

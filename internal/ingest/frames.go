@@ -44,6 +44,8 @@ type FrameCount struct {
 
 // FrameCounts keeps each channel's FrameCount until it has had no input for 10 minutes. Its zero value is ready.
 type FrameCounts struct {
+	outbox *HealthOutbox
+
 	mu       sync.Mutex
 	channels map[string]*FrameCount
 	pruned   time.Time
@@ -69,33 +71,56 @@ func (c *FrameCounts) change(channel string, apply func(*FrameCount)) {
 	apply(count)
 }
 
-// drop also logs a cause when it first comes, which is all that a publisher's user sees of it.
-func (f *FrameCount) drop(channel, what, cause string, count int) {
-	if count == 0 {
-		return
+func (f *FrameCount) empty() bool {
+	return f.In == segmenter.Count{} && f.Out == segmenter.Count{} && len(f.Drops) == 0
+}
+
+// merge adds a later count. It returns the drops whose causes are new.
+func (f *FrameCount) merge(later FrameCount) (novel []Drop) {
+	f.In, f.Out = f.In.Add(later.In), f.Out.Add(later.Out)
+	for _, drop := range slices.Backward(later.Drops) {
+		// A rendition has one entry, with the latest cause: that quotes a keyframe interval, which may vary.
+		i := slices.IndexFunc(f.Drops, func(d Drop) bool {
+			return d.What == drop.What && (d.Cause == drop.Cause || d.What == DroppedRendition)
+		})
+		if i >= 0 {
+			drop.Count += f.Drops[i].Count
+			f.Drops = slices.Delete(f.Drops, i, i+1)
+		} else {
+			novel = append(novel, drop)
+		}
+		drop.At = f.changed
+		f.Drops = slices.Insert(f.Drops[:min(len(f.Drops), maxDrops-1)], 0, drop)
 	}
-	// The pipeline logs a rendition. It has one entry, with the latest cause: that quotes a keyframe interval, which may vary.
-	i := slices.IndexFunc(f.Drops, func(d Drop) bool { return d.What == what && (d.Cause == cause || what == DroppedRendition) })
-	if i >= 0 {
-		count += f.Drops[i].Count
-		f.Drops = slices.Delete(f.Drops, i, i+1)
-	} else if what != DroppedRendition && troubleLog.Allow() {
-		slog.Info("part of a stream is dropped", "channel", channel, "what", what, "cause", cause)
+	return novel
+}
+
+func (c *FrameCounts) merge(channel string, later FrameCount) (novel []Drop) {
+	c.change(channel, func(f *FrameCount) { novel = f.merge(later) })
+	return novel
+}
+
+// count takes what has just happened here. It logs a drop's cause when that first comes, which is all that a publisher's user sees of it.
+func (c *FrameCounts) count(channel string, news FrameCount) {
+	news.Drops = slices.DeleteFunc(news.Drops, func(d Drop) bool { return d.Count == 0 })
+	c.outbox.change(channel, func(n *HealthNews) { n.Frames.merge(news) })
+	for _, drop := range c.merge(channel, news) {
+		if drop.What != DroppedRendition && troubleLog.Allow() { // The pipeline logs a rendition.
+			slog.Info("part of a stream is dropped", "channel", channel, "what", drop.What, "cause", drop.Cause)
+		}
 	}
-	f.Drops = slices.Insert(f.Drops[:min(len(f.Drops), maxDrops-1)], 0, Drop{what, cause, count, f.changed})
 }
 
 // Drop notes something that a channel's viewers do not get.
 func (c *FrameCounts) Drop(channel, what, cause string, count int) {
-	c.change(channel, func(f *FrameCount) { f.drop(channel, what, cause, count) })
+	c.count(channel, FrameCount{Drops: []Drop{{What: what, Cause: cause, Count: count}}})
 }
 
 func (c *FrameCounts) add(channel string, t segmenter.Tally) {
-	c.change(channel, func(f *FrameCount) {
-		f.In, f.Out = f.In.Add(t.In), f.Out.Add(t.Out)
-		f.drop(channel, DroppedVideo, string(t.Cause), t.Dropped.Pictures)
-		f.drop(channel, DroppedAudio, string(t.Cause), t.Dropped.Sounds)
-	})
+	c.count(channel, FrameCount{In: t.In, Out: t.Out, Drops: []Drop{
+		{What: DroppedAudio, Cause: string(t.Cause), Count: t.Dropped.Sounds},
+		{What: DroppedVideo, Cause: string(t.Cause), Count: t.Dropped.Pictures},
+	}})
 }
 
 // Of returns a copy of a channel's, if it has one.

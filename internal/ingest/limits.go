@@ -77,6 +77,9 @@ func (l *Limits) setAsideUnauthenticated(memory *budget.Budget) {
 	l.unauthenticated = connlimit.New("encoders", seats)
 }
 
+// Encoders counts the connections that have shown a stream key.
+func (l *Limits) Encoders() int { return int(l.encoders.Load()) }
+
 // A Peer is a connection that counts against the limits.
 type Peer struct {
 	limits  *Limits
@@ -87,7 +90,7 @@ type Peer struct {
 // Enter lets a connection in. If others push it out before it has shown a stream key, evict is called.
 func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
 	if l.encoders.Load() >= maxEncoders {
-		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
+		return nil, fmt.Errorf("%w: this server has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
 	return &Peer{limits: l, seat: l.unauthenticated.Acquire(connlimit.Origin(remote), evict)}, nil
 }

@@ -35,7 +35,7 @@ const (
 	ProtocolPipe = "pipe"
 )
 
-// A Request says who wants to broadcast.
+// A Request says who wants to broadcast. It crosses from an ingest process to a gateway as JSON, as a Start does, so fields keep their names.
 type Request struct {
 	// StreamKey is a secret: never log it.
 	StreamKey string
@@ -48,10 +48,10 @@ type Request struct {
 	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.
 	Admitted bool
 	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
-	Came    Arrival
+	Came    Arrival `json:"-"`
 	Follows uint64
 	// Flaw, if set, is ErrNoKeyframe or ErrHeavyStart, which its first segment gets if another sender is on air.
-	Flaw error
+	Flaw error `json:"-"`
 	// Gone says that its connection broke before it was on air.
 	Gone bool
 	// Ends is what Admit had counted when it passed the request.
@@ -73,7 +73,7 @@ type Start struct {
 	Delegated bool
 	// Unread is how long the first segment may have lain unread. First is its first chunk, if that has been cut.
 	Unread time.Duration
-	First  *segmenter.Chunk
+	First  *segmenter.Chunk `json:"-"`
 	// Switch says why the encoder goes on air.
 	Switch playlist.Switch
 }
@@ -89,11 +89,17 @@ type Segment struct {
 	Memory *budget.Hold
 	// Delegated asks the gateway to sign the header and the source. Otherwise it checks them.
 	Delegated bool
+	// Pinned says that its sender cannot take it to another gateway, because it is cut in the one that has it.
+	Pinned bool
+	// Local says that its encoder is connected to this gateway, which therefore takes it even while it stops.
+	Local bool
+	// Encoder is who sent a segment that a Broadcast has cut.
+	Encoder Request
 	// Upload, if set, says which file it is a part of, or returns nil. Ask again once the stream has ended, since more is known then.
 	Upload func() *playlist.UploadPart
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
-	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.
+	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Pinned, or the publisher did not say.
 	Began time.Time
 	// Sole, if set, may be called once the stream has ended. It gives the publisher's word that no other gateway was sent the trailer.
 	Sole func() bool

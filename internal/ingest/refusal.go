@@ -66,11 +66,7 @@ func kindOf(err error) refusalKind {
 	return refusalKinds[len(refusalKinds)-1]
 }
 
-func countRefusal(err error) refusalKind {
-	kind := kindOf(err)
-	refusals.WithLabelValues(kind.code).Inc()
-	return kind
-}
+func countRefusal(err error) { refusals.WithLabelValues(kindOf(err).code).Inc() }
 
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
 func RefusalFrom(code, text string) error {
@@ -101,7 +97,13 @@ func Refuse(w http.ResponseWriter, err error) { RefuseOrRedirect(w, err, "") }
 
 // RefuseOrRedirect is Refuse, but sends the client to that path on another gateway if the error names one.
 func RefuseOrRedirect(w http.ResponseWriter, err error, path string) {
-	kind := countRefusal(err)
+	countRefusal(err)
+	WriteRefusal(w, err, path)
+}
+
+// WriteRefusal is RefuseOrRedirect for a client that does its own counting.
+func WriteRefusal(w http.ResponseWriter, err error, path string) {
+	kind := kindOf(err)
 	w.Header().Set(push.HeaderRefusal, kind.code)
 	http.Error(w, err.Error(), refer(w.Header(), err, kind.status, path))
 }

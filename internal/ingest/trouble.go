@@ -76,6 +76,8 @@ type Trouble struct {
 type Troubles struct {
 	// Frames has what was dropped, whether or not that is a trouble.
 	Frames FrameCounts
+	// outbox is nil unless Forward has been called.
+	outbox *HealthOutbox
 
 	mu       sync.Mutex
 	channels map[string]Trouble
@@ -116,7 +118,7 @@ var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
 
 // note keeps a cause, and logs it if it is news, which it reports.
 func (t *Troubles) note(channel string, cause error, message string, details ...any) (news bool) {
-	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, withoutKeys(cause)), kindOf(cause).code
+	text, kind := fmt.Sprintf("%.*s", maxCauseBytes, withoutKeys(cause)), kindOf(cause).code
 	switch {
 	case errors.Is(cause, ErrGap):
 		kind = "gap"
@@ -125,7 +127,20 @@ func (t *Troubles) note(channel string, cause error, message string, details ...
 	case !errors.Is(cause, kindOf(cause).err):
 		kind = "broke-off" // Nobody refused it: the sender's connection failed.
 	}
+	happened := Trouble{Kind: kind, Cause: text, Count: 1}
+	t.outbox.addTrouble(channel, happened)
+	count, news := t.record(channel, happened)
+	if news && troubleLog.Allow() {
+		slog.Warn(message, append([]any{"channel", channel, "kind", kind, "cause", text, "count", count}, details...)...)
+	}
+	return news
+}
+
+// record keeps a trouble that has just happened. It returns how often its cause has by now, and whether that is news.
+func (t *Troubles) record(channel string, happened Trouble) (count int, news bool) {
+	now, text, kind := time.Now(), happened.Cause, happened.Kind
 	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.channels == nil {
 		t.channels = map[string]Trouble{}
 	}
@@ -138,13 +153,9 @@ func (t *Troubles) note(channel string, cause error, message string, details ...
 	if news = now.Sub(last.told) >= repeatEvery; news {
 		last.told = now
 	}
-	last.Count, last.At = last.Count+1, now
+	last.Count, last.At = last.Count+happened.Count, now
 	t.channels[channel] = last
-	t.mu.Unlock()
-	if news && troubleLog.Allow() {
-		slog.Warn(message, append([]any{"channel", channel, "kind", kind, "cause", text, "count", last.Count}, details...)...)
-	}
-	return news
+	return last.Count, news
 }
 
 func (t *Troubles) prune(now time.Time) {

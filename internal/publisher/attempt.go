@@ -19,13 +19,18 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-const maxReplyBytes = 4096
+// An answer to a question may be a whole playlist.
+const maxReplyBytes, maxAnswerBytes = 4096, 16 << 20
 
 // A request is safe to repeat, at any gateway. It has either a body or a segment.
 type request struct {
 	path    string
 	body    []byte
 	segment *outgoing
+	// authorization is that header's value.
+	authorization []string
+	// question says that the reply's body is wanted as it is.
+	question bool
 }
 
 type reply struct {
@@ -33,6 +38,11 @@ type reply struct {
 	cause     string
 	elsewhere string
 	broadcast push.Broadcast
+	answer    []byte
+}
+
+func (r reply) result() ingest.Result {
+	return ingest.Result{Gap: r.outcome == push.Gap, Cause: r.cause, Partial: r.outcome == push.Partial}
 }
 
 // A sign is what an attempt shows of its gateway.
@@ -173,7 +183,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 	if err != nil {
 		return nil, err
 	}
-	req.Header["Authorization"] = s.bearer
+	req.Header["Authorization"] = r.authorization
 	// These two keys are never sent. The first lets net/http repeat a request that met a closed idle connection.
 	req.Header["Idempotency-Key"], req.Header["User-Agent"] = nil, nil
 	if o != nil {
@@ -201,6 +211,10 @@ func readReply(g *gateway, r *request, resp *http.Response) (got reply, err erro
 	case r.path == push.PathStart && resp.StatusCode == http.StatusOK:
 		body, _ := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
 		if json.Unmarshal(body, &got.broadcast) == nil {
+			return got, nil
+		}
+	case r.question && resp.StatusCode == http.StatusOK:
+		if got.answer, err = io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes)); err == nil {
 			return got, nil
 		}
 	case resp.Header.Get(push.HeaderRefusal) != "":

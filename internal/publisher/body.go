@@ -65,7 +65,7 @@ func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened
 	o := &outgoing{Sender: s, stream: stream, streamed: stream.Snapshot().Trailer == nil, opened: opened}
 	o.header = push.Header{Header: header, ExpectedBytes: s.lastBytes.Load() / 4 * 5}
 	o.header.Channel, o.name = s.channel, proof.Source{Broadcast: header.Broadcast, Position: header.Position}
-	if o.streamed {
+	if o.streamed && s.cfg.Signer != nil {
 		s.cfg.Signer.Sign(s.cfg.Network, &o.header.Header)
 	}
 	return o
@@ -88,7 +88,9 @@ func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway,
 		o.lastBytes.Store(uint32(len(now.Data)))
 		if o.source = now.Trailer.Source; o.source.Signed == (proof.Signed{}) {
 			o.source = o.header.Source(proof.Hash{}, &now.Trailer.Source)
-			o.Sign(&o.source, now.Data)
+			if o.cfg.Signer != nil {
+				o.Sign(&o.source, now.Data)
+			}
 		}
 	})
 	age := max(0, time.Since(now.Trailer.Ingested)) + time.Millisecond - 1

@@ -14,11 +14,14 @@ import (
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // NewHTTPClient returns a client that keeps a connection for each segment in flight.
-func NewHTTPClient() *http.Client {
+func NewHTTPClient() *http.Client { return &http.Client{Transport: NewHTTPTransport()} }
+
+// NewHTTPTransport returns the transport of such a client.
+func NewHTTPTransport() *http.Transport {
 	transport := webclient.NewTransport()
 	transport.DialContext = Watched(new(net.Dialer).DialContext)
 	transport.MaxIdleConnsPerHost, transport.DisableCompression, transport.WriteBufferSize = 8192, true, 16<<10
-	return &http.Client{Transport: transport}
+	return transport
 }
 
 // Watched lets a request's body see its connection close. net/http reports a broken

@@ -122,8 +122,8 @@ func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 }
 
 func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	got, err := r.sender.stream(ctx, s.Header, s.Stream, s.Opened)
-	return ingest.Result{Gap: got.outcome == push.Gap, Cause: got.cause, Partial: got.outcome == push.Partial}, err
+	got, err := r.sender.stream(ctx, s.Header, s.Stream, s.Opened, r.sender.bearer)
+	return got.result(), err
 }
 
 func (r remote) End(ctx context.Context, _ string, broadcast uint64, next proof.Position) error {

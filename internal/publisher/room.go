@@ -34,7 +34,7 @@ func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err e
 		}
 		// Any other failure is left for the segment's own request to find.
 		asking, cancel := context.WithTimeout(ctx, push.Quiet)
-		_, err = s.call(asking, &request{path: push.PathRoom})
+		_, err = s.call(asking, &request{path: push.PathRoom, authorization: req.authorization})
 		if cancel(); errors.Is(err, context.DeadlineExceeded) {
 			err = last.err
 		}
@@ -75,7 +75,7 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 func (s *Sender) referredTo(refusal error) int {
 	referral, referred := errors.AsType[*ingest.Referral](refusal)
 	for i := 0; referred && i < len(s.gateways); i++ {
-		if s.gateways[i].base == referral.URL {
+		if s.gateways[i].publicURL == referral.URL {
 			return i
 		}
 	}
@@ -120,7 +120,7 @@ func (s *Sender) refusedBy(gateway int) int {
 func (s *Sender) move(from int, url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	to := slices.IndexFunc(s.gateways, func(g gateway) bool { return g.base == url })
+	to := slices.IndexFunc(s.gateways, func(g gateway) bool { return g.publicURL == url })
 	if to < 0 {
 		to = (from + 1) % len(s.gateways)
 	}

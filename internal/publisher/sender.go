@@ -61,7 +61,7 @@ type Sender struct {
 	bearer   []string
 	gateways []gateway
 
-	unanswered ingest.Unanswered
+	unanswered *ingest.Unanswered
 	// lastBytes is the size of the last segment.
 	lastBytes atomic.Uint32
 	// sending counts the segments in flight.
@@ -80,8 +80,9 @@ type Sender struct {
 }
 
 type gateway struct {
-	base  string
-	clock push.RemoteClock // guarded by Sender.mu
+	// publicURL is how other gateways refer to it.
+	base, publicURL string
+	clock           push.RemoteClock // guarded by Sender.mu
 	// grace, which is too, is what it last asked to have added to every silence.
 	grace time.Duration
 	// fullUntil, likewise, is when its last refusal for want of room is forgotten.
@@ -90,7 +91,7 @@ type gateway struct {
 
 // NewSender checks cfg. It makes no request.
 func NewSender(cfg SenderConfig) (*Sender, error) {
-	s := &Sender{cfg: cfg, channel: ingest.ChannelOf(cfg.StreamKey), bearer: []string{"Bearer " + cfg.StreamKey}}
+	s := &Sender{cfg: cfg, channel: ingest.ChannelOf(cfg.StreamKey), bearer: []string{"Bearer " + cfg.StreamKey}, unanswered: new(ingest.Unanswered)}
 	if s.channel == "" {
 		return nil, errors.New("the stream key must have the form CHANNEL.SECRET")
 	}
@@ -101,7 +102,8 @@ func NewSender(cfg SenderConfig) (*Sender, error) {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 			return nil, fmt.Errorf("gateway %q is not a URL such as https://gateway.example.com", base)
 		}
-		s.gateways = append(s.gateways, gateway{base: strings.TrimSuffix(base, "/")})
+		base = strings.TrimSuffix(base, "/")
+		s.gateways = append(s.gateways, gateway{base: base, publicURL: base})
 	}
 	// Each channel ranks the rest in its own way, so that a failed gateway's channels scatter.
 	slices.SortFunc(s.gateways[1:], func(a, b gateway) int {
@@ -133,7 +135,7 @@ func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadc
 		}
 	}
 	body, _ := json.Marshal(asked)
-	got, err := s.call(ctx, &request{path: push.PathStart, body: append(body, media...)})
+	got, err := s.call(ctx, &request{path: push.PathStart, body: append(body, media...), authorization: s.bearer})
 	if err != nil {
 		return playlist.Broadcast{}, err
 	}
@@ -149,15 +151,15 @@ func (s *Sender) Sign(src *proof.Source, data []byte) {
 // Stream pushes a segment while it arrives, and returns once it is decided. The stream must have its first frame.
 // It signs the header, and the trailer's source unless that is signed. opened, if set, is called once a gateway has the position.
 func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (push.Outcome, error) {
-	got, err := s.stream(ctx, header, stream, opened)
+	got, err := s.stream(ctx, header, stream, opened, s.bearer)
 	return got.outcome, err
 }
 
-func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (reply, error) {
+func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func(), authorization []string) (reply, error) {
 	s.sending.Add(1)
 	defer s.sending.Add(-1)
 	out, began := s.newOutgoing(header, stream, opened), time.Now()
-	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out})
+	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out, authorization: authorization})
 	if err == nil {
 		s.unanswered.Answered(&out.name, began)
 	} else if out.noted.Load() {
@@ -177,6 +179,6 @@ func (s *Sender) End(ctx context.Context, broadcast uint64, next proof.Position)
 	order := push.EndOrder{Channel: s.channel, Broadcast: push.Broadcast{Number: broadcast, Next: next}}
 	s.cfg.Signer.Sign(s.cfg.Network, &order)
 	body, _ := json.Marshal(push.End{Broadcast: order.Broadcast, Signature: order.Signature[:]})
-	_, err := s.call(ctx, &request{path: push.PathEnd, body: body})
+	_, err := s.call(ctx, &request{path: push.PathEnd, body: body, authorization: s.bearer})
 	return err
 }

@@ -42,6 +42,8 @@ type Report struct {
 	Feeds map[string]Pulse `json:"feeds,omitempty"`
 	// Unspent has the part of each account's escrow that is in this gateway's books, and in no ticket.
 	Unspent map[string]uint64 `json:"unspent,omitempty"`
+	// Ingests has the ingest processes that have lately checked in here.
+	Ingests []Ingest `json:"ingests,omitempty"`
 }
 
 // A Pulse is as much of a Feed as a summary of every channel needs.

@@ -48,7 +48,7 @@ func (a *arrival) resume(repeat ingest.Segment) bool {
 	if whole := repeat.Stream.Snapshot().Trailer; whole != nil {
 		same = whole.Source.Follows(&a.in.Header)
 	}
-	if !same || !a.following || repeat.Delegated || a.in.Stream.Snapshot().Trailer != nil {
+	if !same || !a.following || repeat.Pinned || a.in.Stream.Snapshot().Trailer != nil {
 		return false
 	}
 	repeat.Memory.Share()
@@ -64,7 +64,7 @@ func (a *arrival) resume(repeat ingest.Segment) bool {
 
 // broke reports whether a stream has failed in a way that its sender may make good by sending it again.
 func broke(in *ingest.Segment, now segment.Snapshot) bool {
-	return !in.Delegated && errors.Is(now.Err, ingest.ErrUnavailable)
+	return !in.Pinned && errors.Is(now.Err, ingest.ErrUnavailable)
 }
 
 // catchUp compares a repeat with what the workers have had. It fails once the repeat cannot go on from that.

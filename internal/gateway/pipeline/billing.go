@@ -124,7 +124,7 @@ func (t *transcoding) endedBySender(err error) bool {
 
 // billUnfinished is for a segment that was closed early. Its sender bears it, unless some gateway lists the position after all.
 func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
-	if errors.Is(cause, errFull) || errors.Is(cause, errUnsure) || !p.calm(t) {
+	if errors.Is(cause, errFull) || errors.Is(cause, errUnsure) || t.lostOnTheWay(cause) || !p.calm(t) {
 		p.Fleet.Bill(&t.Segment, nil, flagged)
 		return
 	}
@@ -136,6 +136,13 @@ func (p *Pipeline) billUnfinished(t *transcoding, cause error) {
 			p.Fleet.Bill(&t.Segment, nil, flagged)
 		}
 	})
+}
+
+// lostOnTheWay reports whether an ingest process, or the link from it, has failed. One that lives ends or aborts each segment, whatever its encoder does.
+func (t *transcoding) lostOnTheWay(cause error) bool {
+	viaIngest := t.in.Delegated && !t.in.Pinned
+	replaced := t.lost() && !broke(t.in, t.in.Stream.Snapshot()) // by another encoder
+	return viaIngest && !replaced && (errors.Is(cause, errWantsWhole) || errors.Is(cause, errSuperseded))
 }
 
 func (p *Pipeline) sleptThrough(t *transcoding) bool {

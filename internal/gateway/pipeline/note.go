@@ -16,7 +16,7 @@ type notedSegment struct {
 
 // track has an encoder's position reported through another gateway, should this one be cut off. A publisher takes its own there.
 func (p *Pipeline) track(in *ingest.Segment) (forget func()) {
-	if !in.Delegated {
+	if !in.Pinned {
 		return func() {}
 	}
 	now := in.Stream.Snapshot()

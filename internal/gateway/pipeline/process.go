@@ -41,7 +41,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 	} else {
 		forget()
 	}
-	if err != nil && in.Delegated && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
+	if err != nil && in.Pinned && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
 	}
 	return r, err
@@ -96,7 +96,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 		return ingest.Result{}, errNoWorkers
 	}
 	renditions := p.renditions(t)
-	if abandoned && !in.Delegated {
+	if abandoned && !in.Pinned {
 		// Its publisher has gone to a gateway that can list all of it.
 		renditions = nil
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
@@ -138,7 +138,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err == nil && refusal == nil {
 		refusal = p.Admission.Weigh(time.Now(), in.Header.Channel, t.cost())
 	}
-	return t, cmp.Or(err, p.refuseChannel(in.Header.Channel, refusal, in.Delegated))
+	return t, cmp.Or(err, p.refuseChannel(in.Header.Channel, refusal, in.Pinned))
 }
 
 // explain words a refusal of the playlist group, which hears of a suspension before this gateway does.
@@ -159,7 +159,7 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 		switch {
 		case first.Err != nil:
 			return first, first.Err
-		case in.Delegated: // A publisher can go elsewhere, but an encoder's last segments cannot.
+		case in.Pinned, in.Local && p.Peers.Draining(): // These may have nowhere else to go.
 		case p.Peers.Draining():
 			return first, p.Peers.Refer(in.Header.Channel, errDraining)
 		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):

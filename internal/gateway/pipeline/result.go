@@ -25,7 +25,7 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 	} else {
 		bytes = distinctBytes(renditions)
 	}
-	if r.Partial && !t.in.Delegated && (t.Cut > 0 || p.Fleet.LineTrouble() != "") {
+	if r.Partial && !t.in.Pinned && (t.Cut > 0 || p.Fleet.LineTrouble() != "") {
 		r.Elsewhere = p.Peers.Advise()
 	}
 	r.Concealed = len(t.Outputs) > 0 && validate.Concealed(t.Outputs[0].Data)

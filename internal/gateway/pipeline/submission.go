@@ -86,7 +86,7 @@ func (p *Pipeline) joins(ctx context.Context, first *submission, in *ingest.Segm
 	}
 	if earlier := stream.Snapshot().Trailer; earlier != nil {
 		whole, err := in.Await(ctx)
-		return err == nil && !in.Delegated && whole.Source == earlier.Source
+		return err == nil && !in.Pinned && whole.Source == earlier.Source
 	}
 	if genuine {
 		first.supersede(errSuperseded)
@@ -113,9 +113,9 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 	}
 }
 
-// letGo says why a caller should wait no longer. A publisher can try another gateway at no loss, and an encoder cannot.
+// letGo says why a caller should wait no longer. One that is not pinned can try another gateway at no loss.
 func (p *Pipeline) letGo(in *ingest.Segment) error {
-	if in.Delegated {
+	if in.Pinned {
 		return p.Peers.SentAway(in.Header.Channel)
 	}
 	return p.Peers.CannotList(in.Header.Channel)

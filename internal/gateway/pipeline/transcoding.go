@@ -108,7 +108,7 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 				abandoned = true
 				t.bought.Store(false)
 				p.Fleet.Abandon(&t.Segment)
-			} else if !t.in.Delegated && p.Peers.PassingOn() {
+			} else if !t.in.Pinned && p.Peers.PassingOn() {
 				// Workers that were given it may only be unheard, and would be paid beside another gateway's.
 				t.withdrawn = t.withdrawn || p.Fleet.Withdraw(&t.Segment)
 			}

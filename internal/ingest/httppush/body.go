@@ -28,6 +28,8 @@ type body struct {
 	header  push.Header
 	memory  *budget.Hold
 	stream  *segment.Stream
+	// mayEnd refuses the trailer of a sender that has been ordered off since its header.
+	mayEnd func() error
 
 	data        []byte
 	chunks      uint32
@@ -79,6 +81,9 @@ func (b *body) addChunk(c push.Chunk, mediaBytes uint32) error {
 	}
 	b.last, b.sentMs = c, cmp.Or(b.sentMs, c.Ms, 1)
 	b.stream.Append(nil, c.Frames, c.Ms)
+	if b.delegated() {
+		b.stream.Show() // An ingest process has chosen its chunks for the workers already.
+	}
 	return nil
 }
 
@@ -94,6 +99,9 @@ func (b *body) addTrailer(t *push.Trailer, mediaBytes uint32) error {
 	// An age stands still while a request lies in a socket. This comes after the media, or the sender of much might never read the answer.
 	if t.Ingested.Run != b.incarnation {
 		return fmt.Errorf("%w: it cannot tell how long the request waited; date the segment by this reply's %s", ingest.ErrUnavailable, push.HeaderClock)
+	}
+	if err := b.mayEnd(); err != nil {
+		return err
 	}
 	b.whole, b.sole = true, t.Sole
 	b.stream.End(nil, segment.Trailer{Source: t.Source, Ingested: ingested})

@@ -1,4 +1,4 @@
-// Package httppush takes the segments that a publisher has signed, under /push/.
+// Package httppush takes the segments that a publisher has signed, under /push/, and those of ingest processes.
 package httppush
 
 import (
@@ -20,14 +20,20 @@ const pushBodyTimeout = 10 * time.Second
 type server struct {
 	*ingest.Server
 	gateway ingest.Gateway
+	// encoders is nil for publishers.
+	encoders Encoders
 	// incarnation and began make up the clock that publishers are shown.
 	incarnation string
 	began       time.Time
 }
 
+func newServer(intake *ingest.Server, gateway ingest.Gateway) *server {
+	return &server{Server: intake, gateway: gateway, incarnation: rand.Text()[:10], began: time.Now()}
+}
+
 // New returns the handler of /push/. The gateway is the intake's pipeline.
 func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
-	s := &server{Server: intake, gateway: gateway, incarnation: rand.Text()[:10], began: time.Now()}
+	s := newServer(intake, gateway)
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
@@ -41,15 +47,19 @@ func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
 	return mux
 }
 
-func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (ingest.Request, string, error) {
+func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (sender, error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(pushBodyTimeout))
+	if s.delegated() {
+		return s.authorizeEncoder(r)
+	}
 	key, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if !ok {
-		return ingest.Request{}, "", fmt.Errorf("%w: send the stream key as a bearer token", ingest.ErrUnauthorized)
+		return sender{}, fmt.Errorf("%w: send the stream key as a bearer token", ingest.ErrUnauthorized)
 	}
 	request := ingest.Request{StreamKey: key, Protocol: ingest.ProtocolPush, Remote: r.RemoteAddr}
 	channel, err := s.Pipeline.Authorize(r.Context(), request)
-	return request, channel, err
+	request.Channel = channel
+	return sender{Request: request}, err
 }
 
 func (s *server) pushClock(w http.ResponseWriter, _ *http.Request) {
@@ -58,12 +68,12 @@ func (s *server) pushClock(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
-	_, channel, err := s.authorizePush(w, r)
+	from, err := s.authorizePush(w, r)
 	if err == nil {
-		err = s.gateway.CheckRoom(&proof.Header{Channel: channel})
+		err = s.gateway.CheckRoom(&proof.Header{Channel: from.Channel})
 	}
 	if err != nil {
-		ingest.Refuse(w, err)
+		s.refuse(w, err)
 		return
 	}
 	s.pushClock(w, r)

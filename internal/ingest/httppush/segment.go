@@ -25,11 +25,11 @@ const clockError = 50 * time.Millisecond
 func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	progress := s.startProgress(w, r)
 	defer progress.stop()
-	result, err := s.submitSigned(w, r, progress)
+	result, err := s.takeSegment(w, r, progress)
 	progress.stop()
 	s.showClock(w)
 	if err != nil {
-		ingest.Refuse(w, err)
+		s.refuse(w, err)
 		return
 	}
 	w.Header()[push.HeaderOutcome] = []string{string(result.Outcome())}
@@ -42,19 +42,26 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *progress) (result ingest.Result, err error) {
-	_, channel, err := s.authorizePush(w, r)
+func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *progress) (ingest.Result, error) {
+	from, err := s.authorizePush(w, r)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	defer func() {
-		if err != nil && r.Context().Err() == nil { // A publisher that hung up has gone to another gateway.
-			s.Report(channel, err)
-		} else {
-			s.ReportResult(channel, result)
-		}
-	}()
-	b := &body{server: s, records: push.Reader{Body: progress}}
+	result, err := s.submitBody(r, from, progress)
+	switch {
+	case s.delegated():
+		err = s.explain(r.Context(), from, err)
+	case err != nil && r.Context().Err() == nil: // A publisher that hung up has gone to another gateway.
+		s.Report(from.Channel, err)
+	default:
+		s.ReportResult(from.Channel, result)
+	}
+	return result, err
+}
+
+func (s *server) submitBody(r *http.Request, from sender, progress *progress) (result ingest.Result, err error) {
+	channel := from.Channel
+	b := &body{server: s, records: push.Reader{Body: progress}, mayEnd: func() error { return s.recheck(r.Context(), from) }}
 	trailer, mediaBytes, err := b.begin()
 	if err != nil {
 		return ingest.Result{}, err
@@ -87,7 +94,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	}
 	seg := ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
-		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
+		Began: b.firstFrame(r), Sole: func() bool { return b.sole }, Delegated: s.delegated(), Local: from.local,
 	}
 	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(b.sentMs)*time.Millisecond > staleAfter {
 		s.gateway.Note(r.Context(), &seg)

@@ -53,10 +53,11 @@ func (s *server) pushStart(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content io.Reader) (_ push.Broadcast, err error) {
 	came := s.Arrival()
-	request, channel, err := s.authorizePush(w, r)
+	from, err := s.authorizePush(w, r)
 	if err != nil {
 		return push.Broadcast{}, err
 	}
+	request, channel := from.Request, from.Channel
 	var body push.Start
 	media, err := readJSON(content, &body)
 	if err != nil {
@@ -130,10 +131,11 @@ func (s *server) pushEnd(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
-	_, channel, err := s.authorizePush(w, r)
+	from, err := s.authorizePush(w, r)
 	if err != nil {
 		return err
 	}
+	channel := from.Channel
 	var body push.End
 	if _, err := readJSON(r.Body, &body); err != nil {
 		return err

@@ -1,0 +1,10 @@
+package vitals
+
+// An Ingest is what an ingest process last told a gateway of itself.
+type Ingest struct {
+	Name string `json:"name"`
+	// Run tells apart two processes of one name, as during a hand-over.
+	Run      string `json:"run"`
+	Encoders int    `json:"encoders"`
+	AgeMs    int64  `json:"age_ms"`
+}

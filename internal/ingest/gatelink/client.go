@@ -1,0 +1,151 @@
+package gatelink
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file is the client's ingest.Pipeline.
+
+// abortTimeout bounds the call that makes a gap early. Without it, the position's deadline does.
+const abortTimeout = time.Second
+
+var _ ingest.Pipeline = (*Client)(nil)
+
+// ask makes a call at a channel's gateway, or at any other that can answer.
+func ask[Question, Answer any](ctx context.Context, c *Client, channel string, call call[Question, Answer], q Question) (none Answer, _ error) {
+	r, err := c.route(channel)
+	if err != nil {
+		return none, err
+	}
+	answer, err := askThrough(ctx, r.sender, channel, call, q)
+	if err == nil {
+		c.keep(channel, r)
+	}
+	return answer, withoutAddress(err)
+}
+
+func askThrough[Question, Answer any](ctx context.Context, sender *publisher.Sender, channel string, call call[Question, Answer], q Question) (answer Answer, _ error) {
+	body, err := json.Marshal(envelope[Question]{channel, q})
+	if err != nil {
+		return answer, err
+	}
+	if body, err = sender.Ask(ctx, string(call), body); err != nil {
+		return answer, err
+	}
+	if err := json.Unmarshal(body, &answer); err != nil {
+		return answer, fmt.Errorf("%w: its answer cannot be read: %w", ingest.ErrUnavailable, err)
+	}
+	return answer, nil
+}
+
+// An unreachableError is a failed connection. Its cause names a link port, which the log has and a broadcaster is not told.
+type unreachableError struct{ cause error }
+
+func (e unreachableError) Unwrap() error { return e.cause }
+func (unreachableError) Error() string {
+	return ingest.ErrUnavailable.Error() + ": no gateway could be reached"
+}
+
+func withoutAddress(err error) error {
+	if errors.As(err, new(*url.Error)) {
+		return unreachableError{err}
+	}
+	return err
+}
+
+// Authorize implements ingest.Pipeline. It asks a gateway only for a request that has no Channel yet. They check the key again with each segment.
+func (c *Client) Authorize(ctx context.Context, r ingest.Request) (string, error) {
+	if r.Channel != "" {
+		return r.Channel, nil
+	}
+	answer, err := ask(ctx, c, ingest.ChannelOf(r.StreamKey), callAuthorize, r)
+	if answer.Suspension != "" {
+		err = ingest.Reword(ingest.ErrUnauthorized, answer.Suspension)
+	}
+	return answer.Channel, err
+}
+
+// Passphrase implements ingest.Pipeline.
+func (c *Client) Passphrase(ctx context.Context, channel string) (string, error) {
+	return ask(ctx, c, channel, callPassphrase, channel)
+}
+
+// Admit implements ingest.Pipeline. It is refused for want of room only if every gateway is.
+func (c *Client) Admit(ctx context.Context, s ingest.Start) (ends uint64, err error) {
+	return ask(ctx, c, s.Channel, callAdmit, packStart(s))
+}
+
+// Preview implements ingest.Pipeline.
+func (c *Client) Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error {
+	asked := preview{Header: canon.Marshal(header), First: first}
+	if end != nil {
+		asked.Ms, asked.Frames = end.DurationMs, end.Frames
+	}
+	return ingest.Persist(ctx, func(ctx context.Context) error {
+		_, err := ask(ctx, c, header.Channel, callPreview, asked)
+		return err
+	})
+}
+
+// Start implements ingest.Pipeline.
+func (c *Client) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	answer, err := ask(ctx, c, s.Channel, callStart, packStart(s))
+	if answer.Stale {
+		err = playlist.ErrStale
+	}
+	return answer.Broadcast, err
+}
+
+// Submit implements ingest.Pipeline.
+func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	channel := s.Header.Channel
+	r, err := c.route(channel)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	c.keep(channel, r)
+	encoder, err := json.Marshal(s.Encoder)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	result, err := r.sender.Forward(ctx, s, encoderScheme+string(encoder))
+	if err != nil && s.Stream.Snapshot().Err != nil {
+		// Its gateway cannot tell this from a broken link, and would wait for the rest.
+		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+		defer cancel()
+		_, _ = ask(ctx, c, channel, callAbort, canon.Marshal(&s.Header))
+	}
+	return result, withoutAddress(err)
+}
+
+// End implements ingest.Pipeline.
+func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
+	_, err := ask(ctx, c, channel, callEnd, end{channel, broadcast, next})
+	return err
+}
+
+// ReadPlaylist implements ingest.Pipeline.
+func (c *Client) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+	return ask(ctx, c, channel, callReadPlaylist, channel)
+}
+
+// CheckIn tells one gateway that the process is there. It fails if none answers, or if they have no version in common.
+func (c *Client) CheckIn(ctx context.Context, process CheckIn) error {
+	answer, err := ask(ctx, c, c.ownRoute, callCheckIn, process)
+	if err == nil && answer.Version < version.Oldest {
+		return fmt.Errorf("a gateway knows only version %d, and this build speaks %d and later; upgrade the gateways first", answer.Version, version.Oldest)
+	}
+	return err
+}

@@ -1,0 +1,115 @@
+// Package gatelink is the link between whoever holds RTMP and SRT encoders, and the gateways. Its client is an
+// ingest.Pipeline that outlives any one gateway. It runs in `tombola ingest`, and in a gateway that has such ports itself.
+//
+// The link is HTTP/1.1 over mutual TLS, on a gateway's link port. Segments travel as a publisher's do, unsigned.
+// All else is a call with JSON both ways, so either end skips fields that it does not know.
+package gatelink
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// Prefix begins the path of each of the link's requests.
+	Prefix = "/ingest"
+	// encoderScheme begins a segment's Authorization header. The encoder's ingest.Request follows, as JSON.
+	encoderScheme = "Encoder "
+)
+
+// A call has the types of a question and its answer. Its value is its path.
+type call[Question, Answer any] string
+
+type nothing struct{}
+
+// The first few are the methods of ingest.Pipeline.
+const (
+	callAuthorize    call[ingest.Request, authorized]            = "/call/authorize"
+	callPassphrase   call[string, string]                        = "/call/passphrase"
+	callAdmit        call[start, uint64]                         = "/call/admit"
+	callPreview      call[preview, nothing]                      = "/call/preview"
+	callStart        call[start, started]                        = "/call/start"
+	callEnd          call[end, nothing]                          = "/call/end"
+	callReadPlaylist call[string, *playlist.View]                = "/call/playlist"
+	callAbort        call[[]byte, nothing]                       = "/call/abort"
+	callWelcome      call[string, nothing]                       = "/call/welcome"
+	callHealth       call[map[string]ingest.HealthNews, nothing] = "/call/health"
+	callCheckIn      call[CheckIn, checkedIn]                    = "/call/check-in"
+)
+
+// An envelope is a call's body.
+type envelope[Question any] struct {
+	// Channel is the one whose route the call takes.
+	Channel  string   `json:"channel"`
+	Question Question `json:"question"`
+}
+
+type authorized struct {
+	Channel string `json:"channel"`
+	// Suspension, if set, refuses a key that is good.
+	Suspension string `json:"suspension,omitempty"`
+}
+
+// A start is an ingest.Start, with the fields that JSON cannot carry as they are.
+type start struct {
+	ingest.Start
+	// Age is how long ago the encoder connected, and FlawCode names the kind of its Flaw.
+	Age      time.Duration `json:"age_ns"`
+	FlawCode string        `json:"flaw,omitempty"`
+}
+
+var flaws = map[string]error{"no-keyframe": ingest.ErrNoKeyframe, "heavy-start": ingest.ErrHeavyStart, "needs-whole": ingest.ErrNeedsWhole}
+
+func packStart(s ingest.Start) start {
+	packed := start{Start: s, Age: time.Since(s.Came.At)}
+	for code, flaw := range flaws {
+		if errors.Is(s.Flaw, flaw) {
+			packed.FlawCode = code
+		}
+	}
+	return packed
+}
+
+// unpack dates the encoder by when the call came.
+func (s start) unpack(came ingest.Arrival) ingest.Start {
+	s.Came, s.Flaw, s.Delegated = came, flaws[s.FlawCode], true
+	s.Came.At = came.At.Add(-s.Age)
+	return s.Start
+}
+
+type started struct {
+	Broadcast playlist.Broadcast `json:"broadcast"`
+	// Stale stands for playlist.ErrStale.
+	Stale bool `json:"stale,omitempty"`
+}
+
+type preview struct {
+	// Header is an encoded proof.Header.
+	Header []byte `json:"header"`
+	First  []byte `json:"first"`
+	// Ms is 0 unless First is all of the segment.
+	Ms     uint32 `json:"ms,omitempty"`
+	Frames uint32 `json:"frames,omitempty"`
+}
+
+type end struct {
+	Channel   string         `json:"channel"`
+	Broadcast uint64         `json:"broadcast"`
+	Next      proof.Position `json:"next"`
+}
+
+// A CheckIn is what an ingest process says of itself every second, for `tombola status`.
+type CheckIn struct {
+	// Run tells apart two processes of one name, as during a hand-over.
+	Run      string `json:"run"`
+	Encoders int    `json:"encoders"`
+}
+
+type checkedIn struct {
+	// Version is the highest that both ends know.
+	Version uint32 `json:"version"`
+}
