@@ -95,7 +95,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 		n.tombola("channel", "create", "printed", "--account", "acme", "--max-kbps", "900", "--json").into(&printed)
 		answered := root.call(201, `POST /v1/channels {"name": "answered", "account": "acme", "max_kbps": 900}`)
 		for field, value := range printed {
-			if require.Contains(t, answered, field); !strings.HasSuffix(field, "_url") && field != "name" && field != "stream_key" {
+			if require.Contains(t, answered, field); !strings.HasSuffix(field, "_url") && field != "name" && field != "playback_id" && field != "stream_key" {
 				require.Equal(t, value, answered[field], field)
 			}
 		}

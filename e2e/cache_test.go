@@ -24,7 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
-// A cache is nginx with the shipped configuration.
+// A cache is an nginx in front of some gateways.
 type cache struct {
 	t        *testing.T
 	url, dir string
@@ -33,10 +33,23 @@ type cache struct {
 
 func cacheAddress() string { return net.JoinHostPort(cluster.PrivateHost(), "8443") }
 
-// startCache changes only the addresses and the paths. origins are three base URLs.
+// startCache runs the shipped configuration. It changes only the addresses and the paths. origins are three base URLs.
 func startCache(t *testing.T, address string, origins ...string) cache {
 	shipped, err := os.ReadFile("../deploy/nginx.conf")
 	require.NoError(t, err)
+	return startNginx(t, string(shipped), address, origins...)
+}
+
+// startPlainCache runs an nginx that has only its default caching.
+func startPlainCache(t *testing.T, origin string) cache {
+	return startNginx(t, `proxy_cache_path /var/cache/nginx-tombola keys_zone=plain:1m;
+		server {
+			listen 443 ssl; ssl_certificate /etc/tombola/fullchain.pem; ssl_certificate_key /etc/tombola/privkey.pem;
+			location / { proxy_cache plain; proxy_pass `+origin+`; }
+		}`, cacheAddress())
+}
+
+func startNginx(t *testing.T, site, address string, origins ...string) cache {
 	dir := t.TempDir()
 	certificate, transport := testCertificate(t)
 	changes := []string{
@@ -48,11 +61,11 @@ func startCache(t *testing.T, address string, origins ...string) cache {
 	}
 	me, err := user.Current()
 	require.NoError(t, err)
-	config := fmt.Sprintf("daemon off; master_process off; user %s root; pid nginx.pid; error_log stderr; events {}\nhttp {\naccess_log off;\n", me.Username)
+	config := fmt.Sprintf("daemon off; master_process off; user %s root; pid nginx.pid; error_log stderr; error_log log warn; events {}\nhttp {\naccess_log log;\n", me.Username)
 	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		config += module + "_temp_path temp;\n"
 	}
-	config += strings.NewReplacer(changes...).Replace(string(shipped)) + "}"
+	config += strings.NewReplacer(changes...).Replace(site) + "}"
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
 	background(t, exec.Command("/usr/sbin/nginx", "-p", dir, "-c", "nginx.conf", "-e", "stderr"))
 	eventually(t, "nginx", func() bool {
@@ -61,6 +74,13 @@ func startCache(t *testing.T, address string, origins ...string) cache {
 	})
 	t.Cleanup(transport.CloseIdleConnections)
 	return cache{t, "https://" + address, dir + "/cache", &http.Client{Transport: transport}}
+}
+
+// logs returns nginx's access log and error log.
+func (c cache) logs() string {
+	text, err := os.ReadFile(filepath.Join(c.dir, "../log"))
+	require.NoError(c.t, err)
+	return string(text)
 }
 
 // get returns the status and the body, as one text.

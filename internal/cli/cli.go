@@ -23,10 +23,11 @@ type commands struct {
 	Token   tokenCommands  `cmd:"" help:"Make, list and revoke the tokens of that API."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 
-	Publish publishCommand  `cmd:"" group:"Broadcasting and watching" help:"Cut and sign an encoder's stream, and send it to the gateways."`
-	Verify  verifyCommand   `cmd:"" group:"Broadcasting and watching" help:"Check a channel's segments against their proofs, as a viewer."`
-	Channel channelCommands `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
-	Account accountCommands `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
+	Publish  publishCommand   `cmd:"" group:"Broadcasting and watching" help:"Cut and sign an encoder's stream, and send it to the gateways."`
+	Verify   verifyCommand    `cmd:"" group:"Broadcasting and watching" help:"Check a channel's segments against their proofs, as a viewer."`
+	Channel  channelCommands  `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
+	Playback playbackCommands `cmd:"" group:"Broadcasting and watching" help:"Make tokens and signing keys for private channels."`
+	Account  accountCommands  `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
 
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`
 	Operator operatorCommands `cmd:"" group:"Transcoding" help:"Create and fund the operators of workers."`

@@ -19,6 +19,8 @@ type Settings struct {
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
 	RecordingSettings
+
+	PlaybackPolicy *manage.PlaybackPolicy `help:"public, the default, or signed: viewers then need a playback token. Workers still see the video." enum:"public,signed" placeholder:"POLICY"`
 	Limits
 }
 
@@ -35,6 +37,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		CheckPercent:    s.CheckPercent,
 		SourceRendition: s.SourceRendition,
 		AudioRendition:  s.AudioRendition,
+		Private:         s.PlaybackPolicy.Private(),
 		Priority:        s.Priority,
 		MaxPixels:       (*uint32)(s.MaxPixels),
 		MaxFrameRate:    s.MaxFrameRate,
@@ -45,6 +48,8 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 
 func printSettings(w io.Writer, r manage.Channel) {
 	lines(w,
+		"Playback policy", r.PlaybackPolicy,
+		"Playback ID", r.PlaybackID,
 		"Checked", fmt.Sprintf("%d%% of jobs", r.CheckPercent),
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,

@@ -1,9 +1,8 @@
 package gateway
 
 import (
-	"context"
-
 	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/playauth"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 )
 
@@ -15,13 +14,6 @@ func (g *gateway) playback() *viewers.Router {
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	}
 	routes := map[string]viewers.Route{"hls": live}
-	return &viewers.Router{Routes: routes, Authorise: withoutTokens, Turn: g.readers.Turn}
-}
-
-// withoutTokens is for a network that has no signing keys, in which every channel is public.
-func withoutTokens(_ context.Context, _ viewers.Subject, token string) error {
-	if token != "" {
-		return viewers.ErrNoFile
-	}
-	return nil
+	gate := playauth.Gate{Registry: g.Registry, Current: live.Current}
+	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Turn: g.readers.Turn}
 }

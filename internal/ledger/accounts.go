@@ -61,6 +61,9 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
 	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
+	if created.GetAccessVersion() > 0 && err == nil {
+		err = s.bars.await(ctx, r.Name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +72,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
-	if err == nil && (r.Suspended != nil || r.End || r.Delete) {
+	if err == nil && (r.Suspended != nil || r.End || r.Delete || c.AccessVersion > 0) {
 		err = s.bars.await(ctx, r.Name)
 	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {

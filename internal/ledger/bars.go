@@ -13,7 +13,7 @@ import (
 
 const barPoll = 20 * time.Millisecond
 
-// bars carries each end and suspension from the money group to the channel's playlist group, which enforces it.
+// bars carries each end, suspension and change of access from the money group to the channel's playlist group, which enforces it.
 // Every node does so from its own copy of both, so neither a crash nor an election between the two commits loses one.
 type bars struct {
 	// bar is playlink.Server.Bar.
@@ -34,8 +34,21 @@ func (b *bars) ending(channel string) {
 func (b *bars) add(channel string, ends uint32, suspended bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pending[channel] = playlist.Bar{Ends: uint64(ends), Suspended: suspended, Fresh: b.pending[channel].Fresh || b.next == channel}
-	b.next = ""
+	if ends == 0 { // The channel is being forgotten.
+		delete(b.pending, channel)
+		return
+	}
+	order := b.pending[channel]
+	order.Ends, order.Suspended, order.Fresh = uint64(ends), suspended, order.Fresh || b.next == channel
+	b.pending[channel], b.next = order, ""
+}
+
+func (b *bars) setAccess(channel string, version uint64, private bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	order := b.pending[channel]
+	order.Access = playlist.Access{Version: version, Private: private}
+	b.pending[channel] = order
 }
 
 func (b *bars) waiting() map[string]playlist.Bar {

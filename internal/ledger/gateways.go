@@ -35,6 +35,9 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	for i, c := range reply.Channels {
 		reply.Channels[i] = s.withPassphrase(c)
 	}
+	for i, a := range reply.Accounts {
+		reply.Accounts[i] = s.withSecrets(a)
+	}
 	if r.Version > 0 {
 		reply.Convictions = s.heldConvictions(reply.Workers)
 	}

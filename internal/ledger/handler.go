@@ -83,6 +83,10 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceBackupProcedure:             admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
+	api.PlaybackServiceCreateSigningKeyProcedure:    owner,
+	api.PlaybackServiceRevokeSigningKeyProcedure:    owner,
+	api.PlaybackServiceCreatePlaybackTokenProcedure: owner,
+
 	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceOfferEvidenceProcedure: {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceListDisputesProcedure:  {proof.RoleReferee, proof.RoleLedger},
@@ -102,6 +106,7 @@ func (s *service) handler() http.Handler {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.intercept)))
 	methods := http.NewServeMux()
 	methods.Handle(api.NewLedgerServiceHandler(s, options))
+	methods.Handle(api.NewPlaybackServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

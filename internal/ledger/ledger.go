@@ -75,7 +75,7 @@ func run(ctx context.Context, cfg Config) error {
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
-	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending})
+	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending, Access: bars.setAccess})
 	playlists.Told, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall

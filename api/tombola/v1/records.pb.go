@@ -430,9 +430,13 @@ type Account struct {
 	// What the fund lent it, while it was dry, for results that were handed in late. It is taken from the next money in its deposit.
 	Advanced uint64 `protobuf:"varint,67,opt,name=advanced,proto3" json:"advanced,omitempty"`
 	// The oldest first.
-	FormerOwners  []*FormerOwner `protobuf:"bytes,70,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FormerOwners []*FormerOwner `protobuf:"bytes,70,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
+	// Those that are not revoked, oldest first.
+	SigningKeys []*SigningKey `protobuf:"bytes,80,rep,name=signing_keys,json=signingKeys,proto3" json:"signing_keys,omitempty"`
+	// The version of a Sync when one was last revoked.
+	RevocationVersion uint64 `protobuf:"varint,81,opt,name=revocation_version,json=revocationVersion,proto3" json:"revocation_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
@@ -654,6 +658,20 @@ func (x *Account) GetFormerOwners() []*FormerOwner {
 	return nil
 }
 
+func (x *Account) GetSigningKeys() []*SigningKey {
+	if x != nil {
+		return x.SigningKeys
+	}
+	return nil
+}
+
+func (x *Account) GetRevocationVersion() uint64 {
+	if x != nil {
+		return x.RevocationVersion
+	}
+	return 0
+}
+
 // A FormerOwner is a key that staff replaced.
 type FormerOwner struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -819,7 +837,9 @@ type Channel struct {
 	// A deleted channel is not forgotten before this round.
 	KeptUntil uint64 `protobuf:"varint,13,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// Tells it from the other channels that have had its name. It is 0 for one from before version 6.
-	CreationId    uint64 `protobuf:"fixed64,40,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	CreationId uint64 `protobuf:"fixed64,40,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
+	// The version of a Sync at its last change, or 0 if its name has never been private.
+	AccessVersion uint64 `protobuf:"varint,50,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +972,13 @@ func (x *Channel) GetCreationId() uint64 {
 	return 0
 }
 
+func (x *Channel) GetAccessVersion() uint64 {
+	if x != nil {
+		return x.AccessVersion
+	}
+	return 0
+}
+
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1043,9 +1070,13 @@ type ChannelSettings struct {
 	// When capacity is short, channels of a lower priority step down first.
 	Priority *int32 `protobuf:"zigzag32,10,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Caps on the source: its width times its height, its frames a second, and the kbit/s of its video and sound together.
-	MaxPixels     *uint32            `protobuf:"varint,20,opt,name=max_pixels,json=maxPixels,proto3,oneof" json:"max_pixels,omitempty"`
-	MaxFrameRate  *uint32            `protobuf:"varint,21,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
-	MaxKbps       *uint32            `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
+	MaxPixels    *uint32 `protobuf:"varint,20,opt,name=max_pixels,json=maxPixels,proto3,oneof" json:"max_pixels,omitempty"`
+	MaxFrameRate *uint32 `protobuf:"varint,21,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
+	MaxKbps      *uint32 `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
+	// Viewers need a playback token. Workers still see the video.
+	Private *bool `protobuf:"varint,50,opt,name=private,proto3,oneof" json:"private,omitempty"`
+	// Make each segment in parts of a third of a second.
+	LowLatency    *bool              `protobuf:"varint,60,opt,name=low_latency,json=lowLatency,proto3,oneof" json:"low_latency,omitempty"`
 	Recording     *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1128,6 +1159,20 @@ func (x *ChannelSettings) GetMaxKbps() uint32 {
 		return *x.MaxKbps
 	}
 	return 0
+}
+
+func (x *ChannelSettings) GetPrivate() bool {
+	if x != nil && x.Private != nil {
+		return *x.Private
+	}
+	return false
+}
+
+func (x *ChannelSettings) GetLowLatency() bool {
+	if x != nil && x.LowLatency != nil {
+		return *x.LowLatency
+	}
+	return false
 }
 
 func (x *ChannelSettings) GetRecording() *RecordingSettings {
@@ -2363,7 +2408,7 @@ var File_tombola_v1_records_proto protoreflect.FileDescriptor
 const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\x18tombola/v1/records.proto\x12\n" +
-	"tombola.v1\x1a#tombola/v1/recording_settings.proto\"\xe4\x02\n" +
+	"tombola.v1\x1a\x19tombola/v1/playback.proto\x1a#tombola/v1/recording_settings.proto\"\xe4\x02\n" +
 	"\x05Rules\x12\x19\n" +
 	"\bround_ms\x18\x01 \x01(\rR\aroundMs\x12\x1b\n" +
 	"\tbook_jobs\x18\x02 \x01(\rR\bbookJobs\x12\x1f\n" +
@@ -2377,7 +2422,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\x86\x06\n" +
+	"holdRounds\"\xf0\x06\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2408,7 +2453,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x12approved_by_limits\x18A \x01(\x04R\x10approvedByLimits\x12\x18\n" +
 	"\atrusted\x18B \x01(\bR\atrusted\x12\x1a\n" +
 	"\badvanced\x18C \x01(\x04R\badvanced\x12<\n" +
-	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\"\x82\x01\n" +
+	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\x129\n" +
+	"\fsigning_keys\x18P \x03(\v2\x16.tombola.v1.SigningKeyR\vsigningKeys\x12-\n" +
+	"\x12revocation_version\x18Q \x01(\x04R\x11revocationVersion\"\x82\x01\n" +
 	"\vFormerOwner\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x10replaced_unix_ms\x18\x02 \x01(\x03R\x0ereplacedUnixMs\x12\x1f\n" +
@@ -2420,7 +2467,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xe6\x03\n" +
+	"\x0f_max_frame_rate\"\x8d\x04\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2440,7 +2487,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"kept_until\x18\r \x01(\x04R\tkeptUntil\x12\x1f\n" +
 	"\vcreation_id\x18( \x01(\x06R\n" +
-	"creationId\"\xa5\x01\n" +
+	"creationId\x12%\n" +
+	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
@@ -2448,7 +2496,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\xdd\x03\n" +
+	"ladderSize\"\xbe\x04\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2458,7 +2506,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"max_pixels\x18\x14 \x01(\rH\x04R\tmaxPixels\x88\x01\x01\x12)\n" +
 	"\x0emax_frame_rate\x18\x15 \x01(\rH\x05R\fmaxFrameRate\x88\x01\x01\x12\x1e\n" +
-	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01\x12;\n" +
+	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01\x12\x1d\n" +
+	"\aprivate\x182 \x01(\bH\aR\aprivate\x88\x01\x01\x12$\n" +
+	"\vlow_latency\x18< \x01(\bH\bR\n" +
+	"lowLatency\x88\x01\x01\x12;\n" +
 	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecordingB\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
@@ -2466,7 +2517,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\t_priorityB\r\n" +
 	"\v_max_pixelsB\x11\n" +
 	"\x0f_max_frame_rateB\v\n" +
-	"\t_max_kbps\"\xca\x01\n" +
+	"\t_max_kbpsB\n" +
+	"\n" +
+	"\b_privateB\x0e\n" +
+	"\f_low_latency\"\xca\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2648,28 +2702,30 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Tally)(nil),             // 21: tombola.v1.Tally
 	(*Day)(nil),               // 22: tombola.v1.Day
 	(*Tally_Void)(nil),        // 23: tombola.v1.Tally.Void
-	(*RecordingSettings)(nil), // 24: tombola.v1.RecordingSettings
+	(*SigningKey)(nil),        // 24: tombola.v1.SigningKey
+	(*RecordingSettings)(nil), // 25: tombola.v1.RecordingSettings
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
 	6,  // 1: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	7,  // 2: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	10, // 3: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	9,  // 4: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	24, // 5: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	0,  // 6: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	16, // 7: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 8: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	18, // 9: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 10: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	23, // 11: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	21, // 12: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 13: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 2: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	7,  // 3: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	10, // 4: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	9,  // 5: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	25, // 6: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	0,  // 7: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	16, // 8: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 9: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	18, // 10: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 11: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	23, // 12: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	21, // 13: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 14: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -2677,6 +2733,7 @@ func file_tombola_v1_records_proto_init() {
 	if File_tombola_v1_records_proto != nil {
 		return
 	}
+	file_tombola_v1_playback_proto_init()
 	file_tombola_v1_recording_settings_proto_init()
 	file_tombola_v1_records_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tombola_v1_records_proto_msgTypes[6].OneofWrappers = []any{}

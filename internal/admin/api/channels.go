@@ -19,6 +19,8 @@ type ChannelChange struct {
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
 
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
+
+	PlaybackPolicy *manage.PlaybackPolicy `json:"playback_policy,omitempty" enum:"public,signed" doc:"Viewers of a signed channel need a playback token. The workers that transcode it still see its video. The default is public."`
 	Limits
 }
 
@@ -49,6 +51,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 		}
 	}
 	settings := c.Limits.record()
+	settings.Private = c.PlaybackPolicy.Private()
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
 	settings.Recording = c.Recording.Record()
 	return manage.Profiles(rungs), settings, nil

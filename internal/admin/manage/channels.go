@@ -32,6 +32,9 @@ type Channel struct {
 	Watch         string   `json:"watch_url,omitempty"`
 	Gateways      []string `json:"gateways,omitempty"`
 
+	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
+	PlaybackID     string         `json:"playback_id" doc:"The sub of its playback tokens. A later channel of the same name has another."`
+
 	CheckPercent    uint32 `json:"check_percent"`
 	SourceRendition bool   `json:"source_rendition"`
 	AudioRendition  bool   `json:"audio_rendition"`
@@ -48,6 +51,7 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 		Name: c.Name, Account: c.Account, State: "idle", Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
 	}
 	r.describeSettings(c.Settings)
+	r.PlaybackPolicy, r.PlaybackID = policyOf(c.Settings), money.PlaybackID(c)
 	if c.Suspended || activity.GetAccountSuspended() {
 		r.State = "suspended"
 	} else if activity.GetOnAir() {

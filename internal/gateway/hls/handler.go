@@ -123,7 +123,7 @@ func (h *Handler) servePlaylist(r *viewers.Request, channel, name string) error 
 
 func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form form) error {
 	p, err := h.readThroughOutage(r.Context(), channel)
-	if err == nil && p.multivariant[form]() == nil && !p.view.Ended {
+	if err == nil && p.seenBy(r).multivariant[form]() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
 		p, err = h.read(r.Context(), channel, new(p.view.Next()))
 	}
@@ -133,11 +133,12 @@ func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form for
 	if form == chromium && len(p.view.Entries) == 1 {
 		p = h.awaitMore(r.Context(), channel, p) // Its first request for a rendition then brings the third.
 	}
+	p = p.seenBy(r)
 	text := p.multivariant[form]()
 	if text == nil {
 		return errOffAir
 	}
-	return r.Send(viewers.Answer{Kind: viewers.LivePlaylist, Public: true, Body: text})
+	return r.Send(p.answer(viewers.LivePlaylist, text))
 }
 
 func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form form) error {
@@ -178,7 +179,8 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	} else if form == chromium {
 		kind = chromiumPlaylist
 	}
-	return r.Send(viewers.Answer{Kind: kind, Public: true, Body: p.media[form][rung]()})
+	p = p.seenBy(r)
+	return r.Send(p.answer(kind, p.media[form][rung]()))
 }
 
 func (h *Handler) serveSegment(r *viewers.Request, channel, name string) error {
@@ -234,7 +236,7 @@ func (h *Handler) serveBlob(r *viewers.Request, kind *viewers.Kind, channel stri
 	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, r.LimitSending())
 	if err == nil {
 		defer done()
-		return r.Send(viewers.Answer{Kind: kind, Public: true, Body: data, Hash: &hash})
+		return r.Send(viewers.Answer{Kind: kind, Public: !entry.Private, Body: data, Hash: &hash})
 	}
 	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
 	if p, err := h.read(r.Context(), channel, nil); err == nil && entry.Position < p.view.First {

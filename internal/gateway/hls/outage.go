@@ -8,10 +8,22 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
 	Name: "tombola_hls_held", Help: "Requests of viewers that wait for a playlist group that no gateway reaches."})
+
+// Current returns a channel's view as of some moment after the call, or nil if it has never broadcast.
+func (h *Handler) Current(ctx context.Context, channel string) (*playlist.View, error) {
+	p, err := h.readThroughOutage(ctx, channel)
+	if errors.Is(err, errOffAir) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return p.view, nil
+}
 
 // readThroughOutage returns the channel's current page, however long no gateway can get it. ffmpeg, and the players
 // built on it, quit at the first 503 for a playlist. So that answer is only for when another gateway would do better,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -19,7 +20,9 @@ type page struct {
 	// since is when this gateway first saw its last position.
 	since time.Time
 	// burstAt is when it last saw positions come together, as they do behind one that was late.
-	burstAt      time.Time
+	burstAt time.Time
+	// public is the page for a viewer without a token. It is nil while the channel is private.
+	public       *page
 	multivariant [forms]func() []byte
 	media        [forms][]func() []byte
 }
@@ -30,6 +33,11 @@ func newPage(view *playlist.View) *page {
 		p.multivariant[form] = sync.OnceValue(func() []byte { return renderMultivariant(view, form) })
 		for i := range view.Ladder {
 			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name, form) }))
+		}
+	}
+	if !view.Access.Private {
+		if p.public = p; view.Public() != view {
+			p.public = newPage(view.Public())
 		}
 	}
 	return p
@@ -45,6 +53,19 @@ func (p *page) follow(last *page) {
 	if next == lastNext && p.view.Ended == last.view.Ended {
 		p.since = last.since
 	}
+}
+
+// seenBy leaves out, for a viewer without a token, what was listed before the channel turned public.
+func (p *page) seenBy(r *viewers.Request) *page {
+	if r.HasToken() || p.public == nil {
+		return p
+	}
+	return p.public
+}
+
+// answer returns one with a playlist of this page.
+func (p *page) answer(kind *viewers.Kind, playlist []byte) viewers.Answer {
+	return viewers.Answer{Kind: kind, Public: p.public == p, Body: playlist}
 }
 
 // rung returns the rendition's index in the ladder, or -1.

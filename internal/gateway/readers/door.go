@@ -1,8 +1,8 @@
 package readers
 
 import (
-	"bytes"
 	"net"
+	"regexp"
 	"sync"
 	"syscall"
 	"time"
@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// headBytes holds a request's path as far as its channel.
-	headBytes = 256
+	// headBytes holds a request's path as far as its channel, with a usual token.
+	headBytes = 768
 	// lookEvery spaces the looks at the first of those who are held.
 	lookEvery = 10 * time.Millisecond
 )
@@ -104,13 +104,14 @@ func (d *door) letIn(conn net.Conn) {
 	}
 }
 
+var livePath = regexp.MustCompile(`^GET (?:/t/[^/ ]+)?/hls/([^/]*)/`)
+
 // channelOf looks at a viewer's request, if that has come, and leaves it to be read.
 func (d *door) channelOf(conn net.Conn) string {
 	n := 0
 	withSocket(conn, func(fd int) { n, _, _ = syscall.Recvfrom(fd, d.head[:], syscall.MSG_PEEK) })
-	path, viewer := bytes.CutPrefix(d.head[:max(n, 0)], []byte("GET /hls/"))
-	if channel, _, whole := bytes.Cut(path, []byte("/")); viewer && whole {
-		return string(channel)
+	if match := livePath.FindSubmatch(d.head[:max(n, 0)]); match != nil {
+		return string(match[1])
 	}
 	return ""
 }

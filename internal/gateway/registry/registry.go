@@ -48,7 +48,7 @@ type Channel struct {
 	// Settings may be nil, which its getters allow.
 	Settings *v1.ChannelSettings
 
-	name               string
+	name, playbackID   string
 	suspended, deleted bool
 	ends               uint32
 }
@@ -81,6 +81,7 @@ type Registry struct {
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
 type view struct {
+	version    uint64
 	freshUntil time.Time
 	paused     bool
 	accounts   map[string]*v1.Account
@@ -136,6 +137,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
 	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
 	d.view.Store(&view{
+		version:     changes.GetVersion(),
 		freshUntil:  update.FreshUntil,
 		paused:      changes.GetPaused(),
 		accounts:    merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
@@ -175,7 +177,8 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 		c := &Channel{
 			Account: record.GetAccount(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
-			name: record.GetName(), suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
+			name: record.GetName(), playbackID: money.PlaybackID(record),
+			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {

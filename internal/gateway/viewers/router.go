@@ -13,6 +13,11 @@ import (
 // Relative URLs then carry the token, in any player.
 const TokenPrefix = "/t/"
 
+// checkFile is an empty file in every folder. A cache asks for it to learn whether a token opens the rest.
+const checkFile = "authorise"
+
+var check = NewKind("token_check", "text/plain", "no-store")
+
 // A Subject says whose video a path names.
 type Subject struct {
 	Channel string
@@ -84,6 +89,9 @@ func (router *Router) serve(r *Request) error {
 	}
 	if err := router.Authorise(r.Context(), r.Subject, r.token); err != nil {
 		return err
+	}
+	if r.File == checkFile && r.HasToken() {
+		return r.Send(Answer{Kind: check})
 	}
 	return route.Serve(r)
 }

@@ -27,6 +27,7 @@ const SilentHeader = "Tombola-Silent"
 // back at once, as a connect error. It fills in an empty request_id, and is safe for concurrent use.
 type Client struct {
 	tombolav1connect.LedgerServiceClient
+	tombolav1connect.PlaybackServiceClient
 	transport *http.Transport
 	network   *identity.Network
 	// caller is set for a key with a role.
@@ -63,7 +64,9 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	shuffled := func() []string {
 		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
 	}
-	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(newRouter(calls, shuffled), "https://ledger", options()...)
+	leader := newRouter(calls, shuffled)
+	c.LedgerServiceClient = tombolav1connect.NewLedgerServiceClient(leader, "https://ledger", options()...)
+	c.PlaybackServiceClient = tombolav1connect.NewPlaybackServiceClient(leader, "https://ledger", options()...)
 	return c
 }
 

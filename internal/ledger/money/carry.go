@@ -55,6 +55,10 @@ func (s *state) accountConcerned(cmd *moneyv1.Command) *account {
 		return s.accounts[c.WithdrawFunds.Account]
 	case *moneyv1.Command_UpdateAccount:
 		return s.accounts[c.UpdateAccount.Account]
+	case *moneyv1.Command_CreateSigningKey:
+		return s.accounts[c.CreateSigningKey.Account]
+	case *moneyv1.Command_RevokeSigningKey:
+		return s.accounts[c.RevokeSigningKey.Account]
 	case *moneyv1.Command_UpdateChannel:
 		return s.accounts[s.channels[c.UpdateChannel.Name].GetAccount()]
 	}
@@ -89,7 +93,8 @@ func Carried(d *moneyv1.Decision) (part *moneyv1.Decision, whole bool) {
 	cmd := CommandOf(d)
 	kept := &moneyv1.Command{Change: cmd.Change}
 	switch c := cmd.Change.(type) {
-	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings, *moneyv1.Command_Convict, *moneyv1.Command_Overturn, *moneyv1.Command_Revoke:
+	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings, *moneyv1.Command_Convict, *moneyv1.Command_Overturn,
+		*moneyv1.Command_Revoke, *moneyv1.Command_RevokeSigningKey:
 	case *moneyv1.Command_UpdateAccount:
 		r := c.UpdateAccount
 		if !r.GetSuspended() && len(r.NewOwner) == 0 {
@@ -99,20 +104,26 @@ func Carried(d *moneyv1.Decision) (part *moneyv1.Decision, whole bool) {
 		kept.Change = &moneyv1.Command_UpdateAccount{UpdateAccount: shutOut}
 	case *moneyv1.Command_UpdateChannel:
 		r := c.UpdateChannel
-		if len(r.StreamKeyHash) == 0 && !r.GetSuspended() && !r.Delete {
+		if len(r.StreamKeyHash) == 0 && !r.GetSuspended() && !r.Delete && !r.Settings.GetPrivate() {
 			return nil, false
 		}
 		shutOut := &pb.UpdateChannelRequest{RequestId: r.RequestId, Name: r.Name, StreamKeyHash: r.StreamKeyHash, Delete: r.Delete, End: r.End, AsTenant: r.AsTenant}
 		if r.GetSuspended() {
 			shutOut.Suspended = r.Suspended
 		}
+		if r.Settings.GetPrivate() {
+			shutOut.Settings = &pb.ChannelSettings{Private: r.Settings.Private}
+		}
 		kept.Change = &moneyv1.Command_UpdateChannel{UpdateChannel: shutOut}
 	default:
 		return nil, false
 	}
 	whole = proto.Equal(kept, &moneyv1.Command{Change: cmd.Change})
-	if cmd.GetUpdateAccount() != nil || cmd.GetUpdateChannel() != nil {
+	if cmd.GetUpdateAccount() != nil || cmd.GetUpdateChannel() != nil || cmd.GetRevokeSigningKey() != nil {
 		kept.Caller = &moneyv1.Caller{Key: cmd.Caller.GetKey(), Admin: cmd.Caller.GetAdmin(), Tenant: cmd.Caller.GetTenant()}
+	}
+	if kept.GetUpdateChannel().GetSettings() != nil {
+		kept.Caller.Admin, kept.Caller.Tenant = true, false // Only staff change settings while the ledger is paused.
 	}
 	return &moneyv1.Decision{Command: encode(kept), Owner: d.Owner, Nonce: d.Nonce}, whole
 }

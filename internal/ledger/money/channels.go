@@ -77,6 +77,7 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		s.replaceChannel(old, c)
 	} else {
 		c.Ends = max(c.Ends, s.firstEnds)
+		s.dateAccess(nil, c)
 		s.addChannel(c)
 		s.feed.touch(c)
 	}
@@ -164,6 +165,7 @@ func (s *state) replaceChannel(old, changed *pb.Channel) {
 	if changed.Deleted {
 		a.deleted = append(a.deleted, changed)
 	}
+	s.dateAccess(old, changed)
 	s.feed.drop(old)
 	s.feed.touch(changed)
 	s.order(changed)

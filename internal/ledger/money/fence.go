@@ -34,6 +34,8 @@ func (s *state) setBy(cmd *moneyv1.Command) proto.Message {
 		account = c.SetRateCap.Account
 	case *moneyv1.Command_UpdateAccount:
 		account = c.UpdateAccount.Account
+	case *moneyv1.Command_RevokeSigningKey:
+		account = c.RevokeSigningKey.Account
 	case *moneyv1.Command_CreateChannel:
 		channel = c.CreateChannel.Name
 	case *moneyv1.Command_UpdateChannel:

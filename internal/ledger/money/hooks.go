@@ -16,6 +16,8 @@ type Hooks struct {
 	Order func(channel string, ends uint32, suspended bool)
 	// Ending comes just before an Order that raises that count now, and not in a released build's log or a snapshot.
 	Ending func(channel string)
+	// Access is given the feed's version at the last change to who may watch a channel, unless it has always been public.
+	Access func(channel string, version uint64, private bool)
 }
 
 // Hook must come before the first command.
@@ -25,6 +27,9 @@ func (s *state) order(c *pb.Channel) {
 	a := s.accounts[c.Account]
 	if ends := c.Ends + a.Ends; ends > 0 && s.hooks.Order != nil {
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)
+	}
+	if version := s.accessVersion(c); version > 0 && s.hooks.Access != nil {
+		s.hooks.Access(c.Name, version, c.Settings.GetPrivate())
 	}
 }
 

@@ -236,6 +236,10 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:
 		return s.updateChannel(cmd.Caller, c.UpdateChannel)
+	case *moneyv1.Command_CreateSigningKey:
+		return s.createSigningKey(cmd.Caller, c.CreateSigningKey)
+	case *moneyv1.Command_RevokeSigningKey:
+		return s.revokeSigningKey(cmd.Caller, c.RevokeSigningKey)
 	case *moneyv1.Command_CreateOperator:
 		return s.createOperator(c.CreateOperator)
 	case *moneyv1.Command_FundOperator:

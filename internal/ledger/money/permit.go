@@ -70,6 +70,10 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		}
 		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
 		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings), s.permitRecording(c.UpdateChannel.Settings))
+	case *moneyv1.Command_CreateSigningKey:
+		err = s.checkOpen(caller, c.CreateSigningKey.Account, ownerOrAdmin)
+	case *moneyv1.Command_RevokeSigningKey:
+		err = s.checkOpen(caller, c.RevokeSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_FundOperator:
 		_, err = s.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
 	case *moneyv1.Command_WithdrawEarnings:
@@ -104,7 +108,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if err == nil && s.awaitsRedo() {
 		err = s.permitBeforeRedo(cmd)
 	}
-	return cmp.Or(err, s.checkSeen(cmd))
+	return cmp.Or(err, s.permitPlayback(cmd), s.checkSeen(cmd))
 }
 
 func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

@@ -125,8 +125,8 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
 	}
-	s.ladder, s.broadcast = ch.ladder, ch.broadcast.Number
-	if !moved && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && slices.Equal(s.ladder, old.ladder) {
+	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.bar.Access
+	if !moved && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}
 	if len(s.listed()) == 0 && len(ch.pending) == 0 {
@@ -144,7 +144,7 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
-		s.entry.Time = ch.shown.date(&s.entry, version)
+		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.bar.Access.Private
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s)
 		ch.noteFate(s)

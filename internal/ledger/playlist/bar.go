@@ -9,6 +9,8 @@ type Bar struct {
 	Suspended bool
 	// Fresh, which only a command has, says that the order is not from before there were bars. So it also ends a broadcast that is.
 	Fresh bool
+	// Access has an order of its own, by its version.
+	Access Access
 }
 
 func (b Bar) follows(other Bar) bool {
@@ -21,10 +23,13 @@ func (m *Machine) Barred(channel string, bar Bar) bool {
 	if ch := m.channels[channel]; ch != nil {
 		has = ch.bar
 	}
-	return !bar.follows(has)
+	return !bar.follows(has) && bar.Access.Version <= has.Access.Version
 }
 
 func (m *Machine) bar(ch *channel, bar Bar) Result {
+	if bar.Access.Version > ch.bar.Access.Version && m.version >= version6 {
+		ch.bar.Access = bar.Access
+	}
 	if !bar.follows(ch.bar) {
 		return Result{}
 	}
@@ -42,6 +47,6 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 			ch.gap(m.now, i) // Or it would be listed later, or hide until then what is decided behind it.
 		}
 	}
-	ch.bar = Bar{Ends: bar.Ends, Suspended: bar.Suspended}
+	ch.bar.Ends, ch.bar.Suspended = bar.Ends, bar.Suspended
 	return Result{}
 }

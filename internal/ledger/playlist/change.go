@@ -17,6 +17,7 @@ type viewHeader struct {
 	ladder          []proof.Profile
 	ended           bool
 	broadcast       uint64
+	access          Access
 }
 
 // bounds is all of a Change but its entries.
@@ -38,7 +39,7 @@ func DecodeChange(data []byte) (*Change, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
 	}
-	header := viewHeader{m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast}
+	header := viewHeader{m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast, accessOf(m.Access)}
 	change := &Change{bounds{header, proof.Position(m.Oldest), proof.Position(m.From)}, convert(m.Entries, entryOf)}
 	if !change.sound() {
 		return nil, errors.New("its positions do not fit together")
@@ -51,7 +52,7 @@ func (ch *Change) Revision() uint64 { return ch.revision }
 
 // Since encodes the view's Change for a receiver that has every position before next.
 func (v *View) Since(next proof.Position) []byte {
-	b := bounds{viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast}, v.oldest(), min(max(next, v.oldest()), v.Next())}
+	b := bounds{viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access}, v.oldest(), min(max(next, v.oldest()), v.Next())}
 	change := b.proto()
 	for i := b.from - b.oldest; i < proof.Position(len(v.kept)); i++ {
 		change.Entries = append(change.Entries, v.kept[i].proto())
@@ -62,7 +63,7 @@ func (v *View) Since(next proof.Position) []byte {
 func (b *bounds) proto() *pb.Change {
 	return &pb.Change{
 		Revision: b.revision, First: uint64(b.first), Discontinuities: b.discontinuities, Ladder: LadderProto(b.ladder),
-		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from),
+		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from), Access: b.access.proto(),
 	}
 }
 
@@ -77,7 +78,7 @@ func (ch *Change) next() proof.Position { return ch.from + proof.Position(len(ch
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
-	v.Broadcast = ch.broadcast
+	v.Broadcast, v.Access = ch.broadcast, ch.access
 	kept := ch.added
 	switch {
 	case !ch.sound():

@@ -72,11 +72,11 @@ func renditionOf(m *pb.Rendition) Rendition {
 }
 
 func (e *Entry) proto() *pb.Entry {
-	return &pb.Entry{Position: uint64(e.Position), DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: e.Proto(), Until: uint64(e.Until)}
+	return &pb.Entry{Position: uint64(e.Position), DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: e.Proto(), Until: uint64(e.Until), Private: e.Private}
 }
 
 func entryOf(m *pb.Entry) Entry {
-	return Entry{proof.Position(m.GetPosition()), m.GetDurationMs(), m.GetDiscontinuity(), listingOf(m.GetListing()), Time(m.GetUntil())}
+	return Entry{proof.Position(m.GetPosition()), m.GetDurationMs(), m.GetDiscontinuity(), listingOf(m.GetListing()), Time(m.GetUntil()), m.GetPrivate()}
 }
 
 func (n Notice) proto() *pb.Notice {
@@ -99,9 +99,13 @@ func (r Reading) Proto() *pb.Reading { return &pb.Reading{Clock: r.Clock, Ms: r.
 func readingOf(m *pb.Reading) Reading { return Reading{m.GetClock(), m.GetMs()} }
 
 // Proto returns the bar's message.
-func (b Bar) Proto() *pb.Bar { return &pb.Bar{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh} }
+func (b Bar) Proto() *pb.Bar {
+	return &pb.Bar{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.proto()}
+}
 
-func barOf(m *pb.Bar) Bar { return Bar{m.GetEnds(), m.GetSuspended(), m.GetFresh()} }
+func barOf(m *pb.Bar) Bar {
+	return Bar{m.GetEnds(), m.GetSuspended(), m.GetFresh(), accessOf(m.GetAccess())}
+}
 
 // Proto returns the report's message.
 func (r Report) Proto() *pb.Report {

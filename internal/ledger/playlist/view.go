@@ -24,6 +24,8 @@ type Entry struct {
 	Listing
 	// Until is when the holders may drop the bytes. The entry is out of the playlist once the clock has reached it.
 	Until Time
+	// Private says that the channel was so when the entry was shown. It then needs a token for good.
+	Private bool
 }
 
 // A View is what viewers see of a channel. It never changes once it is handed out.
@@ -45,6 +47,7 @@ type View struct {
 	Ended bool
 	// Revision counts the channel's changes, so that two views can be ordered.
 	Revision uint64
+	Access   Access
 
 	kept []Entry // Removed and then Entries
 }

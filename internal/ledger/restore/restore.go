@@ -18,6 +18,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -243,6 +244,10 @@ func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
 		o.Waiting = append(o.Waiting, money.Describe(money.CommandOf(d)))
 	}
 	o.Paused = l.money.Stats().Paused
+	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
+	l.money.EachAccess(func(channel string, version uint64, private bool) {
+		l.playlists.MachineOf(channel).ResetAccess(channel, playlist.Access{Version: version, Private: private})
+	})
 	o.Backup, err = l.backup()
 	return err
 }

@@ -68,6 +68,8 @@ type Command struct {
 	//	*Command_Forget
 	//	*Command_UpdateFund
 	//	*Command_ReviewRefunds
+	//	*Command_CreateSigningKey
+	//	*Command_RevokeSigningKey
 	//	*Command_RaiseVersion
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -425,6 +427,24 @@ func (x *Command) GetReviewRefunds() *v1.ReviewRefundsRequest {
 	return nil
 }
 
+func (x *Command) GetCreateSigningKey() *v1.CreateSigningKeyRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_CreateSigningKey); ok {
+			return x.CreateSigningKey
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRevokeSigningKey() *v1.RevokeSigningKeyRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_RevokeSigningKey); ok {
+			return x.RevokeSigningKey
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseVersion() *v1.RaiseVersionRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_RaiseVersion); ok {
@@ -570,6 +590,14 @@ type Command_ReviewRefunds struct {
 	ReviewRefunds *v1.ReviewRefundsRequest `protobuf:"bytes,61,opt,name=review_refunds,json=reviewRefunds,proto3,oneof"`
 }
 
+type Command_CreateSigningKey struct {
+	CreateSigningKey *v1.CreateSigningKeyRequest `protobuf:"bytes,80,opt,name=create_signing_key,json=createSigningKey,proto3,oneof"`
+}
+
+type Command_RevokeSigningKey struct {
+	RevokeSigningKey *v1.RevokeSigningKeyRequest `protobuf:"bytes,81,opt,name=revoke_signing_key,json=revokeSigningKey,proto3,oneof"`
+}
+
 type Command_RaiseVersion struct {
 	// It is the first command of the version that it names.
 	RaiseVersion *v1.RaiseVersionRequest `protobuf:"bytes,90,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
@@ -636,6 +664,10 @@ func (*Command_Forget) isCommand_Change() {}
 func (*Command_UpdateFund) isCommand_Change() {}
 
 func (*Command_ReviewRefunds) isCommand_Change() {}
+
+func (*Command_CreateSigningKey) isCommand_Change() {}
+
+func (*Command_RevokeSigningKey) isCommand_Change() {}
 
 func (*Command_RaiseVersion) isCommand_Change() {}
 
@@ -2212,7 +2244,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xb4\x11\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xde\x12\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2255,7 +2287,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06forget\x18# \x01(\v2\x18.tombola.money.v1.ForgetH\x00R\x06forget\x12@\n" +
 	"\vupdate_fund\x18< \x01(\v2\x1d.tombola.v1.UpdateFundRequestH\x00R\n" +
 	"updateFund\x12I\n" +
-	"\x0ereview_refunds\x18= \x01(\v2 .tombola.v1.ReviewRefundsRequestH\x00R\rreviewRefunds\x12F\n" +
+	"\x0ereview_refunds\x18= \x01(\v2 .tombola.v1.ReviewRefundsRequestH\x00R\rreviewRefunds\x12S\n" +
+	"\x12create_signing_key\x18P \x01(\v2#.tombola.v1.CreateSigningKeyRequestH\x00R\x10createSigningKey\x12S\n" +
+	"\x12revoke_signing_key\x18Q \x01(\v2#.tombola.v1.RevokeSigningKeyRequestH\x00R\x10revokeSigningKey\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersionB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
@@ -2450,26 +2484,28 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.BackupRequest)(nil),             // 45: tombola.v1.BackupRequest
 	(*v1.UpdateFundRequest)(nil),         // 46: tombola.v1.UpdateFundRequest
 	(*v1.ReviewRefundsRequest)(nil),      // 47: tombola.v1.ReviewRefundsRequest
-	(*v1.RaiseVersionRequest)(nil),       // 48: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 49: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 50: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 51: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 52: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 53: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 54: tombola.v1.Fund
-	(*History)(nil),                      // 55: tombola.money.v1.History
-	(*Recovery)(nil),                     // 56: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 57: tombola.v1.Life
-	(*v1.Change)(nil),                    // 58: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 59: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 60: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 61: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 62: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 63: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 64: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 65: tombola.v1.Day
-	(*v1.Book)(nil),                      // 66: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 67: tombola.v1.LastChange
+	(*v1.CreateSigningKeyRequest)(nil),   // 48: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 49: tombola.v1.RevokeSigningKeyRequest
+	(*v1.RaiseVersionRequest)(nil),       // 50: tombola.v1.RaiseVersionRequest
+	(*Replay)(nil),                       // 51: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 52: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 53: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 54: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 55: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 56: tombola.v1.Fund
+	(*History)(nil),                      // 57: tombola.money.v1.History
+	(*Recovery)(nil),                     // 58: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 59: tombola.v1.Life
+	(*v1.Change)(nil),                    // 60: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 61: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 62: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 63: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 64: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 65: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 66: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 67: tombola.v1.Day
+	(*v1.Book)(nil),                      // 68: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 69: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2504,55 +2540,57 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
 	46, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
 	47, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	48, // 32: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	2,  // 33: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	49, // 34: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	50, // 35: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	51, // 36: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	52, // 37: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	22, // 38: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	11, // 39: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	12, // 40: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	13, // 41: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	14, // 42: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	15, // 43: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	34, // 44: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	16, // 45: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	23, // 46: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	53, // 47: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	10, // 48: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	16, // 49: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	9,  // 50: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 51: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	54, // 52: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	55, // 53: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	56, // 54: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	57, // 55: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	57, // 56: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	18, // 57: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	15, // 58: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 59: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	58, // 60: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	20, // 61: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	59, // 62: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	60, // 63: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 64: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	61, // 65: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	62, // 66: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	63, // 67: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 68: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	64, // 69: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	65, // 70: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 71: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	66, // 72: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 73: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	67, // 74: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 75: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	48, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	49, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	50, // 34: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	2,  // 35: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	51, // 36: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	52, // 37: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	53, // 38: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	54, // 39: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	22, // 40: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	11, // 41: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	12, // 42: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	13, // 43: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	14, // 44: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	15, // 45: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	34, // 46: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	16, // 47: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	23, // 48: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	55, // 49: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	10, // 50: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	16, // 51: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	9,  // 52: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 53: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	56, // 54: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	57, // 55: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	58, // 56: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	59, // 57: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	59, // 58: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	18, // 59: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	15, // 60: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	19, // 61: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	60, // 62: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	20, // 63: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	61, // 64: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	62, // 65: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 66: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	63, // 67: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	64, // 68: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	65, // 69: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 70: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	66, // 71: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	67, // 72: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 73: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	68, // 74: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 75: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	69, // 76: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 77: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2593,6 +2631,8 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Forget)(nil),
 		(*Command_UpdateFund)(nil),
 		(*Command_ReviewRefunds)(nil),
+		(*Command_CreateSigningKey)(nil),
+		(*Command_RevokeSigningKey)(nil),
 		(*Command_RaiseVersion)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}

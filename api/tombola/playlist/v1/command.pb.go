@@ -1366,6 +1366,7 @@ type Bar struct {
 	Ends          uint64                 `protobuf:"varint,1,opt,name=ends" json:"ends,omitempty"`
 	Suspended     bool                   `protobuf:"varint,2,opt,name=suspended" json:"suspended,omitempty"`
 	Fresh         bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
+	Access        *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,6 +1420,13 @@ func (x *Bar) GetFresh() bool {
 		return x.Fresh
 	}
 	return false
+}
+
+func (x *Bar) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
 }
 
 // Forget passes on the money group's word that it has dropped a deleted channel, whose bar had fewer ends than this.
@@ -1946,11 +1954,12 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"M\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x82\x01\n" +
 	"\x03Bar\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
-	"\x05fresh\x18\x03 \x01(\bR\x05fresh\"\x1c\n" +
+	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\x1c\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\"\x99\x01\n" +
 	"\aCollect\x12=\n" +
@@ -2024,9 +2033,10 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*UploadPart)(nil),     // 25: tombola.playlist.v1.UploadPart
 	(*Listing)(nil),        // 26: tombola.playlist.v1.Listing
 	(*Rung)(nil),           // 27: tombola.playlist.v1.Rung
-	(*Entry)(nil),          // 28: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 29: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 30: tombola.playlist.v1.Uploads
+	(*Access)(nil),         // 28: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 29: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 30: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 31: tombola.playlist.v1.Uploads
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	23, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -2059,15 +2069,16 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	27, // 27: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
 	10, // 28: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
 	11, // 29: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	22, // 30: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	28, // 31: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	29, // 32: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	30, // 33: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 30: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	22, // 31: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	29, // 32: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	30, // 33: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	31, // 34: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }

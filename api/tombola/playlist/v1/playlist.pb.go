@@ -286,7 +286,9 @@ type Entry struct {
 	Discontinuity bool                   `protobuf:"varint,3,opt,name=discontinuity" json:"discontinuity,omitempty"`
 	Listing       *Listing               `protobuf:"bytes,4,opt,name=listing" json:"listing,omitempty"`
 	// When the holders may drop the bytes.
-	Until         uint64 `protobuf:"varint,5,opt,name=until" json:"until,omitempty"`
+	Until uint64 `protobuf:"varint,5,opt,name=until" json:"until,omitempty"`
+	// The channel was private when the entry was shown.
+	Private       bool `protobuf:"varint,30,opt,name=private" json:"private,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,66 @@ func (x *Entry) GetUntil() uint64 {
 	return 0
 }
 
+func (x *Entry) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
+// Access is the money group's last word on who may watch a channel, with that group's version then.
+type Access struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Private       bool                   `protobuf:"varint,2,opt,name=private" json:"private,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Access) Reset() {
+	*x = Access{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Access) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Access) ProtoMessage() {}
+
+func (x *Access) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Access.ProtoReflect.Descriptor instead.
+func (*Access) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Access) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Access) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
 // A Change is a playlist without the entries that its receiver already has.
 type Change struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -369,13 +431,14 @@ type Change struct {
 	Oldest        uint64   `protobuf:"varint,7,opt,name=oldest" json:"oldest,omitempty"`
 	From          uint64   `protobuf:"varint,8,opt,name=from" json:"from,omitempty"`
 	Entries       []*Entry `protobuf:"bytes,9,rep,name=entries" json:"entries,omitempty"`
+	Access        *Access  `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +450,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +463,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Change) GetRevision() uint64 {
@@ -466,6 +529,13 @@ func (x *Change) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *Change) GetAccess() *Access {
+	if x != nil {
+		return x.Access
+	}
+	return nil
+}
+
 // A Notice says what has happened to a channel, an account or a worker.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -486,7 +556,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +568,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +581,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -603,7 +673,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +685,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +698,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -673,14 +743,18 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\ffirst_holder\x18\x03 \x01(\tR\vfirstHolder\x12#\n" +
 	"\rsecond_holder\x18\x04 \x01(\tR\fsecondHolder\x12\x17\n" +
 	"\aunix_ms\x18\x05 \x01(\x04R\x06unixMs\x12\x1a\n" +
-	"\bcaptions\x18\x06 \x01(\rR\bcaptions\"\xb8\x01\n" +
+	"\bcaptions\x18\x06 \x01(\rR\bcaptions\"\xd2\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
 	"durationMs\x12$\n" +
 	"\rdiscontinuity\x18\x03 \x01(\bR\rdiscontinuity\x126\n" +
 	"\alisting\x18\x04 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +
-	"\x05until\x18\x05 \x01(\x04R\x05until\"\xad\x02\n" +
+	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x18\n" +
+	"\aprivate\x18\x1e \x01(\bR\aprivate\"<\n" +
+	"\x06Access\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
+	"\aprivate\x18\x02 \x01(\bR\aprivate\"\xe2\x02\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -690,7 +764,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\tbroadcast\x18\x06 \x01(\x04R\tbroadcast\x12\x16\n" +
 	"\x06oldest\x18\a \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04from\x18\b \x01(\x04R\x04from\x124\n" +
-	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\"\x97\x02\n" +
+	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\x123\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\x97\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -720,26 +795,28 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
 	(*Rung)(nil),      // 0: tombola.playlist.v1.Rung
 	(*Rendition)(nil), // 1: tombola.playlist.v1.Rendition
 	(*Listing)(nil),   // 2: tombola.playlist.v1.Listing
 	(*Entry)(nil),     // 3: tombola.playlist.v1.Entry
-	(*Change)(nil),    // 4: tombola.playlist.v1.Change
-	(*Notice)(nil),    // 5: tombola.playlist.v1.Notice
-	(*Reading)(nil),   // 6: tombola.playlist.v1.Reading
+	(*Access)(nil),    // 4: tombola.playlist.v1.Access
+	(*Change)(nil),    // 5: tombola.playlist.v1.Change
+	(*Notice)(nil),    // 6: tombola.playlist.v1.Notice
+	(*Reading)(nil),   // 7: tombola.playlist.v1.Reading
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1, // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
 	2, // 1: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
 	0, // 2: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
 	3, // 3: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -753,7 +830,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
