@@ -1,4 +1,5 @@
-# Every node is upgraded in turn; then back; then again, and the upgrade is finalized. It needs --next.
+# Every node is upgraded in turn; then back; then again, and the upgrade is finalized.
+# It needs --next. `go test ./e2e/lab -v -run UpgradeOnAir -upgrade upgrade` runs it with a made-up next release.
 extends: base.yaml
 duration_s: 100
 faults:

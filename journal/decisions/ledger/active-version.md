@@ -28,7 +28,4 @@ One number covers money commands, playlist batches and the links between ledger 
 At first only the playlist link told a gateway that it was too old. One of `0855db6f` cannot open that link, so it joined, was announced to workers, and said only that it was out of touch.
 `StartRun` now refuses a caller that does not know the active version.
 
-## What is left
-
-No command calls `RaiseVersion` yet, `status` shows no release, and `/readyz` does not name a mismatch. The test build adds a playlist command and link fields, but no money command or snapshot field.
-A referee that is down during a raise is not counted. The worker's link has a fixed name.
+[Upgrades on air](upgrades-on-air.md) builds the commands and the test on this.
