@@ -18,7 +18,10 @@ import (
 
 func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.StartRunResponse, error) {
 	if active := s.machine.ActiveVersion(); transport.VersionKnown(ctx) < active {
-		return nil, money.Refuse(money.Unmet, "%v", &version.TooOldError{Active: active})
+		// Only the leader refuses, since `status` learns from it what each node runs.
+		return current(ctx, s, func() (*pb.StartRunResponse, error) {
+			return nil, money.Refuse(money.Unmet, "%v", &version.TooOldError{Active: active})
+		})
 	}
 	if _, err := change[proto.Message](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_StartRun{StartRun: r}}); err != nil {
 		return nil, err
