@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/json"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -138,4 +139,25 @@ func TestReleasedChangeLogsAreRedone(t *testing.T) {
 	require.Equal(t, []any{uint64(70), uint64(7), true, uint32(900)}, []any{acme.Withdrawn, late.Deposit, late.Suspended, late.Limits.MaxKbps})
 	require.Equal(t, bytesOf(proof.Sum([]byte("third"))), all.Channels[0].StreamKeyHash)
 	require.Equal(t, "stolen", all.Revoked[0].Name)
+}
+
+// The hole is the funding of "sport". After it come that account's withdrawal of 40, a revocation, and prizes.
+func TestAReleasedChangeLogIsNotRedonePastAHole(t *testing.T) {
+	t.Parallel()
+	n := released(t, "0855db6f-restores")
+	lines := slices.DeleteFunc(strings.SplitAfter(string(must(os.ReadFile(n.path("first.jsonl")))), "\n"), func(line string) bool {
+		return strings.Contains(line, `"invoice-2"`)
+	})
+	require.NoError(t, os.WriteFile(n.path("holed.jsonl"), []byte(strings.Join(lines, "")), 0o600))
+	out := n.importLogs("early.backup", "holed.jsonl")
+	require.True(t, out.Paused)
+	require.Equal(t, []uint64{2, 59}, []uint64{out.Replayed, out.LeftOut})
+	require.Len(t, out.Warnings, 3, "the hole, and the two payouts after it")
+	require.Len(t, out.EnterAgain, 2, "a channel and a stream key")
+
+	got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{}))
+	news, sport := got.Accounts[0], got.Accounts[1]
+	require.Equal(t, []uint64{0, 300}, []uint64{news.Paid, news.Unlocking}, "as it was just before the hole")
+	require.Equal(t, []uint64{0, 0, 40}, []uint64{sport.Withdrawn, sport.Debt, sport.Frozen}, "its withdrawal waits for its funding")
+	require.Equal(t, "thief", got.Revoked[0].Name)
 }

@@ -28,6 +28,22 @@ type Plan struct {
 	Forked []string
 	// LeftOut has, in order, the changes of other histories: those that the ledger lost, or that a release or an upgrade went on without.
 	LeftOut []*pb.Change
+	// hole is the first missing change that came after the backup, if any.
+	hole *pb.Change
+}
+
+// StopAtHole leaves out the changes that follow a missing one, and returns them. With them, the ledger would reach a state that it never had.
+func (p *Plan) StopAtHole() (after []*pb.Change) {
+	var before []*pb.Change
+	for _, c := range p.Changes {
+		if p.hole != nil && money.Order(c, p.hole) > 0 {
+			after = append(after, c)
+		} else {
+			before = append(before, c)
+		}
+	}
+	p.Changes, p.LeftOut = before, slices.SortedStableFunc(slices.Values(slices.Concat(p.LeftOut, after)), money.Order)
+	return after
 }
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
@@ -158,8 +174,18 @@ func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life, pa
 		}
 		for _, s := range missing {
 			p.Missing = append(p.Missing, s.describe(name))
+			if first := (&pb.Change{LifeUnixMs: name, Serial: s.first}); p.hole == nil && followsBackup(ledger, first) {
+				p.hole = first
+			}
 		}
 	}
+}
+
+// followsBackup reports whether a change came after all that a ledger had when it was restored. Its last life began with that restore.
+func followsBackup(ledger *pb.RedoResponse, c *pb.Change) bool {
+	return !slices.ContainsFunc(ledger.Lives[:max(len(ledger.Lives)-1, 0)], func(life *pb.Life) bool {
+		return money.Order(c, &pb.Change{LifeUnixMs: money.Name(life), Serial: life.Changes}) <= 0
+	})
 }
 
 // findSurplus lists what the ledger has and a later release went on without, which no redo can take out.

@@ -19,7 +19,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is frozen. It restores a released build's backup and change logs: it redoes one history as that build did, in one pass.
+// This file is frozen. It restores a released build's backup and change logs: it redoes one history as that build did, in one pass, up to its first hole.
 
 func importChangeLogs(r Request, f *files) (*Outcome, error) {
 	if len(f.oldBackups) != 1 || len(f.archives)+len(f.backups) > 0 {
@@ -31,16 +31,22 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	afterHole := plan.StopAtHole()
 	warnings, err := l.redo(plan)
 	if err != nil {
 		return nil, err
+	}
+	for _, c := range afterHole {
+		if c.GetPayout() != nil {
+			warnings = append(warnings, "this was paid out after the hole; if its withdrawal is in the hole, enter that again and send nothing: "+changelog.Line(c))
+		}
 	}
 	end := endOf(plan, f.changeLogs)
 	if ms := backup.Moment.UnixMs; len(plan.Changes) == 0 && ms != 0 {
 		end.Time = time.UnixMilli(ms).UTC().Truncate(time.Second)
 	}
 	if troubled := len(warnings)+len(plan.LeftOut) > 0; (troubled || r.To != "") && !strings.EqualFold(r.To, end.Hash) {
-		cause := fmt.Sprintf("the change logs have %d problems, and %d changes of another history", len(warnings), len(plan.LeftOut))
+		cause := fmt.Sprintf("the change logs have %d problems, and %d changes that follow a hole or are of another history", len(warnings), len(plan.LeftOut))
 		return nil, &Stopped{cause, []End{end}, warnings}
 	}
 	if r.Reached != nil {
