@@ -46,6 +46,7 @@ func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse
 	}
 	if r.Disputes != nil {
 		reply.Disputes = s.docket.News(r.Disputes)
+		reply.Disputes.SilentNodes = s.node.SilentMembers()
 	}
 	return reply, nil
 }

@@ -480,7 +480,9 @@ type DisputeNews struct {
 	// The cursor was started again, so what the gateway had heard before is unconfirmed.
 	Restarted bool `protobuf:"varint,4,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The gateway has now had all that the node has, and the node has caught up with the others.
-	Whole         bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	Whole bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
+	// The addresses of the members that the node does not hear, and whose disputes it may lack.
+	SilentNodes   []string `protobuf:"bytes,6,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *DisputeNews) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *DisputeNews) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
 }
 
 type FileDisputeResponse struct {
@@ -838,13 +847,14 @@ const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\rDisputeCursor\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\x04R\x03run\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x18\n" +
-	"\athrough\x18\x03 \x01(\x04R\athrough\"\xbf\x01\n" +
+	"\athrough\x18\x03 \x01(\x04R\athrough\"\xe2\x01\n" +
 	"\vDisputeNews\x121\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x19.tombola.v1.DisputeCursorR\x06cursor\x12/\n" +
 	"\bdisputes\x18\x02 \x03(\v2\x13.tombola.v1.DisputeR\bdisputes\x12\x18\n" +
 	"\adropped\x18\x03 \x03(\fR\adropped\x12\x1c\n" +
 	"\trestarted\x18\x04 \x01(\bR\trestarted\x12\x14\n" +
-	"\x05whole\x18\x05 \x01(\bR\x05whole\"\x15\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\x12!\n" +
+	"\fsilent_nodes\x18\x06 \x03(\tR\vsilentNodes\"\x15\n" +
 	"\x13FileDisputeResponse\"?\n" +
 	"\x13ListDisputesRequest\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\x04R\x03era\x12\x16\n" +

@@ -19,7 +19,7 @@ import (
 type Config struct {
 	Network proof.Key
 	Nodes   Nodes
-	// Polls has it list every node's disputes, as a referee must. Otherwise it knows what Hear is told.
+	// Polls has it list every node's disputes, as a referee must. Otherwise it knows what Hear is told, and lists only the nodes that are silent.
 	Polls bool
 	// Outbox keeps what was filed here until the nodes have it, if it is set.
 	Outbox *Store
@@ -42,6 +42,8 @@ type Docket struct {
 	listed map[string]map[proof.Hash]record
 	// unconfirmed holds what only a former leader has said.
 	unconfirmed map[proof.Hash]record
+	// silent has when the leader last said that it does not hear each node.
+	silent map[string]time.Time
 	// filings is in the order of sending. stirred is closed at each change.
 	filings      []*filing
 	sendingBytes int
@@ -85,7 +87,7 @@ func (v *View) Failed(channel string, hash proof.Hash) bool { return v.failed[ou
 func New(config Config) *Docket {
 	d := &Docket{
 		config: config, changed: make(chan struct{}, 1), stirred: make(chan struct{}), doubts: rate.NewLimiter(doubtBytesPerSecond, doubtBurst),
-		own: map[proof.Hash]record{}, listed: map[string]map[proof.Hash]record{},
+		own: map[proof.Hash]record{}, listed: map[string]map[proof.Hash]record{}, silent: map[string]time.Time{},
 	}
 	if config.Outbox != nil {
 		d.resume()
@@ -109,9 +111,7 @@ func signal(c chan<- struct{}) {
 func (d *Docket) Run(ctx context.Context, tell func(*View)) {
 	var loops sync.WaitGroup
 	defer loops.Wait()
-	if d.config.Polls {
-		loops.Go(func() { d.config.Nodes.each(ctx, d.poll) })
-	}
+	loops.Go(func() { Nodes{d.polledNodes, d.config.Nodes.Client}.each(ctx, d.poll) })
 	loops.Go(func() { d.config.Nodes.each(ctx, d.deliver) })
 	if d.config.Outbox != nil {
 		go d.keep(ctx) // A disk that hangs must not keep the process from ending.

@@ -9,7 +9,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Gateways do not poll the nodes. Each hears of disputes from the money group's leader, in the reads that it makes anyway.
+// Gateways do not poll every node. Each hears of disputes from the money group's leader, in the reads that it makes anyway.
 
 // newsPage is how many older disputes a gateway is sent with each read after a change of leader. All gateways ask a new
 // leader at once, and a full docket for each would take its link for seconds.
@@ -91,6 +91,7 @@ const fromLeader = "the leader"
 func (d *Docket) Hear(news *pb.DisputeNews) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.noteSilent(news.GetSilentNodes())
 	heard := d.listedBy(fromLeader)
 	if news.GetRestarted() {
 		d.unconfirmed = maps.Clone(heard)
