@@ -199,7 +199,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-		"paid-gaps": "", "fund-drain": "",
+		"paid-gaps": "", "fund-drain": "", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

@@ -121,7 +121,7 @@ func (g *gateway) join(ctx context.Context) error {
 	})
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
-		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, Headroom: g.Admission.Headroom,
+		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)

@@ -63,6 +63,8 @@ type Fleet struct {
 	reach atomic.Uint32
 	// filings has the verdict that is being filed against each cheat.
 	filings singleflight.Group
+	// unfiled has a *work.Verdict for each claim whose outcome the registry does not show yet.
+	unfiled sync.Map
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler

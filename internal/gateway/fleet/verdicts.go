@@ -28,12 +28,34 @@ const (
 	convictTimeout = 3 * time.Second
 )
 
-// takeVerdict bans a cheat here at once, and keeps that ban until the registry has taken its place.
 func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 	if l.Peer().Role != proof.RoleReferee {
 		return errors.New("only a referee may send a verdict")
 	}
-	f, cheat, output := l.fleet, verdict.Claim.Worker, l.claimed(&verdict.Claim)
+	l.fleet.holdVerdict(ctx, verdict, l.claimed(&verdict.Claim))
+	return nil
+}
+
+// TakeVerdict takes one that another gateway cannot file.
+func (f *Fleet) TakeVerdict(ctx context.Context, verdict *work.Verdict) {
+	if _, held := f.unfiled.Load(verdict.Claim); !held {
+		f.holdVerdict(ctx, verdict, nil)
+	}
+}
+
+// UnfiledVerdicts returns those whose outcome the registry does not show yet.
+func (f *Fleet) UnfiledVerdicts() (verdicts []*work.Verdict) {
+	for _, verdict := range f.unfiled.Range {
+		verdicts = append(verdicts, verdict.(*work.Verdict))
+	}
+	return verdicts
+}
+
+// holdVerdict bans a cheat here at once, and keeps that ban until the registry has taken its place.
+// The cheat's output is nil unless the dispute is this gateway's.
+func (f *Fleet) holdVerdict(ctx context.Context, verdict *work.Verdict, output []byte) {
+	cheat := verdict.Claim.Worker
+	f.unfiled.Store(verdict.Claim, verdict)
 	f.countVerdict(cheat, 1) // The referee's result follows, and must find the ban applied.
 	go func() {
 		turn := firstTurn // The gateway that brought the dispute goes first.
@@ -41,13 +63,13 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 			turn = filingTurn(cheat, f.config.Name, f.config.Registry.Gateways())
 		}
 		f.awaitConviction(ctx, verdict, turn)
+		f.unfiled.Delete(verdict.Claim)
 		f.countVerdict(cheat, -1)
 		// The referee gives the ledger the rest of the evidence.
 		if c := f.config.Registry.Conviction(cheat); output != nil && bytes.Equal(c.GetReceipt(), canon.Marshal(&verdict.Claim)) {
 			f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: c.GetId(), WorkerOutput: output})
 		}
 	}()
-	return nil
 }
 
 // filingTurn returns after how many reads a gateway files a verdict on another's dispute. One gateway has the first

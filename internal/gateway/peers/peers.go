@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -48,6 +49,8 @@ type Config struct {
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool
+	// UnfiledVerdicts returns the referees' verdicts that the ledger may lack.
+	UnfiledVerdicts func() []*work.Verdict
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
 }
@@ -142,6 +145,9 @@ func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Read
 		asks.Go(func() {
 			address := others[picked].GetLinkAddress()
 			answers[i], _ = client.AskReadiness(ctx, address) // Nobody is sent to a gateway that does not answer.
+			if answers[i] != nil && !own.Money {
+				defer w.passVerdicts(ctx, client, address) // Positions go first, since they have less time.
+			}
 			if w.survey.note(time.Now(), others[picked].GetUrl(), answers[i]); answers[i] != nil && slices.Contains(own.Groups, false) {
 				relaying.Lock()
 				defer relaying.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -46,6 +47,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		return report
 	}
 	forPeers := vitals.WithNotes(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), watch.PassNotes)
+	forPeers = vitals.WithVerdicts(forPeers, func(verdict *work.Verdict) { workforce.TakeVerdict(ctx, verdict) })
 	return vitals.WithChannels(forPeers, func(name string) vitals.Channel {
 		observe()
 		return channels.health(name, time.Now())
