@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -101,6 +102,7 @@ var kinds = map[playlist.Turn]struct{ name, reason string }{
 	playlist.Interrupted: {"broadcast.ended", "interrupted"},
 	playlist.Gapped:      {name: "segment.gap"}, playlist.Convicted: {name: "worker.convicted"},
 	playlist.FundsLow: {name: "funds.low"}, playlist.FundsEmpty: {name: "funds.empty"},
+	playlist.RecordingReady: {name: "recording.ready"}, playlist.RecordingGapped: {name: "recording.gap"},
 }
 
 func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
@@ -115,6 +117,11 @@ func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
 		event.Channel, event.Position, instance = n.Subject, &n.Position, n.Position
 	case playlist.FundsLow, playlist.FundsEmpty:
 		event.Account, instance = n.Subject, n.Number
+	case playlist.RecordingReady, playlist.RecordingGapped:
+		event.Channel, _, _ = recording.ParseID(n.Subject)
+		if event.Recording, instance = n.Subject, n.Times; n.Lost > 0 {
+			event.Segment, event.Lost = &n.Times, n.Lost
+		}
 	case playlist.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject

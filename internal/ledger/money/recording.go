@@ -15,6 +15,9 @@ const maxRetentionDays = 36_500
 // IsRecorded reports whether a channel's broadcasts are.
 func IsRecorded(s *pb.ChannelSettings) bool { return s.GetRecording().GetAutomatic() }
 
+// WasEverRecorded reports whether a channel can have recordings.
+func WasEverRecorded(s *pb.ChannelSettings) bool { return s.GetRecording().GetSinceUnixMs() != 0 }
+
 // RecordsRendition reports whether a recorded channel keeps that rendition.
 func RecordsRendition(s *pb.ChannelSettings, name string) bool {
 	names := s.GetRecording().GetRenditions().GetNames()
@@ -72,4 +75,31 @@ func (s *state) dateRecording(old, changed *pb.Channel) {
 func creationID(streamKeyHash []byte) uint64 {
 	sum := proof.Sum(streamKeyHash)
 	return binary.BigEndian.Uint64(sum[:])
+}
+
+// Retention says how long a channel's recordings are kept. A restored ledger lets none go until staff have released it.
+func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	retention := new(pb.GetRetentionResponse)
+	switch c := m.channels[r.Channel]; {
+	case c == nil || c.Account != r.Account:
+	case c.CreationId == r.CreationId && !c.Deleted:
+		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.paused() {
+			retention.Days = c.Settings.GetRecording().GetRetentionDays()
+		}
+	case m.hasHadCreation(c, r.CreationId) && !m.paused():
+		retention.State = pb.GetRetentionResponse_STATE_DELETED
+	}
+	return retention
+}
+
+// hasHadCreation reports whether a channel of this name ever had that id. One from before version 6 had 0.
+func (s *state) hasHadCreation(c *pb.Channel, id uint64) bool {
+	for keyHash := range slices.Chunk(s.requests[creationsOf(c)], len(proof.Hash{})) {
+		if creationID(keyHash) == id {
+			return true
+		}
+	}
+	return id == 0
 }

@@ -82,14 +82,14 @@ func entryOf(m *pb.Entry) Entry {
 func (n Notice) proto() *pb.Notice {
 	return &pb.Notice{
 		Number: n.Number, Subject: n.Subject, Broadcast: n.Broadcast, Turn: uint32(n.Turn), Times: n.Times, At: uint64(n.At),
-		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Backup: n.Backup,
+		UnixMs: n.Date, Position: uint64(n.Position), Operator: n.Operator, Refusals: uint32(n.Refusals), Lost: n.Lost, Backup: n.Backup,
 	}
 }
 
 func noticeOf(m *pb.Notice) Notice {
 	return Notice{
 		Number: m.GetNumber(), Subject: m.GetSubject(), Broadcast: m.GetBroadcast(), Turn: Turn(m.GetTurn()), Times: m.GetTimes(), At: Time(m.GetAt()),
-		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Backup: m.GetBackup(),
+		Date: m.GetUnixMs(), Position: proof.Position(m.GetPosition()), Operator: m.GetOperator(), Refusals: uint8(m.GetRefusals()), Lost: m.GetLost(), Backup: m.GetBackup(),
 	}
 }
 
@@ -109,10 +109,10 @@ func barOf(m *pb.Bar) Bar {
 
 // Proto returns the report's message.
 func (r Report) Proto() *pb.Report {
-	return &pb.Report{Turn: uint32(r.Turn), Times: r.Times, Operator: r.Operator}
+	return &pb.Report{Turn: uint32(r.Turn), Times: r.Times, Operator: r.Operator, Lost: r.Lost}
 }
 
-func reportOf(m *pb.Report) *Report { return &Report{Turn(m.Turn), m.Times, m.Operator} }
+func reportOf(m *pb.Report) *Report { return &Report{Turn(m.Turn), m.Times, m.Operator, m.Lost} }
 
 // Proto returns the Collect that ends the round.
 func (r Round) Proto() *pb.Collect {

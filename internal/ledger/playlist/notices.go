@@ -32,6 +32,9 @@ const (
 	Convicted
 	// Interrupted is like Lost, for a broadcast that an outage has put too far ahead of its playlist.
 	Interrupted
+	// The subject of these two is a recording's ID.
+	RecordingReady
+	RecordingGapped
 )
 
 // An Announcement says which notices a broadcast asks for.
@@ -63,6 +66,8 @@ type Notice struct {
 	Operator string
 	// Refusals counts the attempts at it that failed, up to 255.
 	Refusals uint8
+	// Lost counts the entries of a recording's gap. Times is the number of the first.
+	Lost uint32
 	// Backup says that a broadcast which has Started or Resumed comes by a backup URL.
 	Backup bool
 }
@@ -75,15 +80,16 @@ func (n *Notice) events() uint64 {
 	return 1
 }
 
-// A Report is a gateway's word of what the money group did. Its fields are a Notice's.
+// A Report is a gateway's word of what the money group did, or a recorder's of a recording. Its fields are a Notice's.
 type Report struct {
 	Turn     Turn
 	Times    uint32
 	Operator string
+	Lost     uint32
 }
 
 func (r *Report) valid() bool {
-	return (r.Turn == FundsLow || r.Turn == FundsEmpty || r.Turn == Convicted) && short(r.Operator)
+	return slices.Contains([]Turn{FundsLow, FundsEmpty, Convicted, RecordingReady, RecordingGapped}, r.Turn) && short(r.Operator)
 }
 
 // announced is what the notices so far say of a channel's newest broadcast.

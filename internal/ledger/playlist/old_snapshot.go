@@ -242,7 +242,7 @@ func (s *senders) uploadFields(c *canon.Codec) {
 }
 
 func (o *outbox) fields(c *canon.Codec) {
-	for q := range o.letters {
+	for q := range gapQueue + 1 {
 		list(c, &o.letters[q], maxNotices, (*letter).fields)
 	}
 	o.fieldsV3(c)

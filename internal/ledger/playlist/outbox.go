@@ -30,6 +30,7 @@ const (
 	convictionQueue
 	fundsQueue
 	gapQueue
+	recordingQueue
 	queues
 )
 
@@ -41,6 +42,8 @@ func (t Turn) queue() int {
 		return fundsQueue
 	case Gapped:
 		return gapQueue
+	case RecordingReady, RecordingGapped:
+		return recordingQueue
 	default:
 		return broadcastQueue
 	}
@@ -113,14 +116,21 @@ func (m *Machine) post(n Notice) {
 // report posts what a gateway has seen, unless one has said so already.
 func (m *Machine) report(subject string, r *Report) {
 	if m.outbox.isNews(m.now, subject, r) {
-		m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator})
+		m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator, Lost: r.Lost})
 	}
+}
+
+// Reported says whether the group has lately taken this report.
+func (m *Machine) Reported(subject string, r Report) bool { return m.outbox.hasMention(subject, &r) }
+
+func (o *outbox) hasMention(subject string, r *Report) bool {
+	return slices.ContainsFunc(o.mentions, func(old mention) bool { return old.subject == subject && old.turn == r.Turn && old.times == r.Times })
 }
 
 // isNews notes a report, and says whether it is the first of its kind.
 func (o *outbox) isNews(now Time, subject string, r *Report) bool {
 	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= now })
-	if slices.ContainsFunc(o.mentions, func(old mention) bool { return old.subject == subject && old.turn == r.Turn && old.times == r.Times }) {
+	if o.hasMention(subject, r) {
 		return false
 	}
 	until := never
@@ -161,7 +171,7 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 				out.Told = append(out.Told, queue[i].told())
 			}
 			o.letters[q] = withoutEvent(now, queue, i)
-		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
+		case (q == fundsQueue || q == gapQueue || queue[i].Turn == RecordingGapped) && queue[i].At.Add(patience) <= now:
 			o.letters[q], o.dropped = withoutEvent(now, queue, i), o.dropped+1
 		case queue[i].carrier == gateway:
 			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)

@@ -1563,6 +1563,7 @@ type Report struct {
 	Turn          uint32                 `protobuf:"varint,1,opt,name=turn" json:"turn,omitempty"`
 	Times         uint32                 `protobuf:"varint,2,opt,name=times" json:"times,omitempty"`
 	Operator      string                 `protobuf:"bytes,3,opt,name=operator" json:"operator,omitempty"`
+	Lost          uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1617,13 @@ func (x *Report) GetOperator() string {
 		return x.Operator
 	}
 	return ""
+}
+
+func (x *Report) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
 }
 
 // Told says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
@@ -1969,11 +1977,12 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05taken\x18\x02 \x01(\bR\x05taken\x12\x17\n" +
 	"\await_ms\x18\x03 \x01(\rR\x06waitMs\"\n" +
 	"\n" +
-	"\bAnnounce\"N\n" +
+	"\bAnnounce\"b\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04turn\x18\x01 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12\x1a\n" +
-	"\boperator\x18\x03 \x01(\tR\boperator\"N\n" +
+	"\boperator\x18\x03 \x01(\tR\boperator\x12\x12\n" +
+	"\x04lost\x18( \x01(\rR\x04lost\"N\n" +
 	"\x04Told\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +

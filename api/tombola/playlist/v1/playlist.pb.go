@@ -549,6 +549,7 @@ type Notice struct {
 	Position      uint64                 `protobuf:"varint,8,opt,name=position" json:"position,omitempty"`
 	Operator      string                 `protobuf:"bytes,9,opt,name=operator" json:"operator,omitempty"`
 	Refusals      uint32                 `protobuf:"varint,10,opt,name=refusals" json:"refusals,omitempty"`
+	Lost          uint32                 `protobuf:"varint,40,opt,name=lost" json:"lost,omitempty"`
 	Backup        bool                   `protobuf:"varint,11,opt,name=backup" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -650,6 +651,13 @@ func (x *Notice) GetOperator() string {
 func (x *Notice) GetRefusals() uint32 {
 	if x != nil {
 		return x.Refusals
+	}
+	return 0
+}
+
+func (x *Notice) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
 	}
 	return 0
 }
@@ -765,7 +773,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x06oldest\x18\a \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04from\x18\b \x01(\x04R\x04from\x124\n" +
 	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\x123\n" +
-	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\x97\x02\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\xab\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -777,7 +785,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x1a\n" +
 	"\boperator\x18\t \x01(\tR\boperator\x12\x1a\n" +
 	"\brefusals\x18\n" +
-	" \x01(\rR\brefusals\x12\x16\n" +
+	" \x01(\rR\brefusals\x12\x12\n" +
+	"\x04lost\x18( \x01(\rR\x04lost\x12\x16\n" +
 	"\x06backup\x18\v \x01(\bR\x06backup\"/\n" +
 	"\aReading\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x06R\x05clock\x12\x0e\n" +

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"context"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+func (s *service) GetRetention(ctx context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
+	return current(ctx, s, func() (*pb.GetRetentionResponse, error) {
+		retention := s.machine.Retention(r)
+		retention.NowUnixMs = s.playlists.Date()
+		return retention, nil
+	})
+}
+
+func (s *service) AnnounceRecording(ctx context.Context, r *pb.AnnounceRecordingRequest) (*pb.AnnounceRecordingResponse, error) {
+	if r.Id == "" || len(r.Id) > playlist.MaxNameBytes {
+		return nil, money.Refuse(money.Invalid, "%.80q is not the ID of a recording", r.Id)
+	}
+	report := playlist.Report{Turn: playlist.RecordingReady}
+	if r.Lost > 0 {
+		report = playlist.Report{Turn: playlist.RecordingGapped, Times: r.FirstLost, Lost: r.Lost}
+	}
+	return &pb.AnnounceRecordingResponse{}, s.playlists.Report(ctx, r.Id, report)
+}
