@@ -40,6 +40,7 @@ type Channel struct {
 	Certificate   proof.Channel
 	Delegation    *proof.Delegation
 	Account       string
+	CreationID    uint64
 	StreamKeyHash proof.Hash
 	SRTPassphrase string
 	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
@@ -175,7 +176,7 @@ func (v *view) newlySuspended(accounts []*v1.Account) map[string]bool {
 func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 	for _, record := range records {
 		c := &Channel{
-			Account: record.GetAccount(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
+			Account: record.GetAccount(), CreationID: record.GetCreationId(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
 			name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),

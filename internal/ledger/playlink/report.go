@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
-const reportTimeout, reportPoll = 2 * time.Second, 10 * time.Millisecond
+const commitTimeout, commitPoll = 2 * time.Second, 10 * time.Millisecond
 
 // Report returns once the subject's group has applied a report. It fails on a node that does not lead that group.
 func (s *Server) Report(ctx context.Context, subject string, report playlist.Report) error {
@@ -20,9 +20,9 @@ func (s *Server) Report(ctx context.Context, subject string, report playlist.Rep
 		return &raft.NotLeaderError{Leader: status.Leader}
 	}
 	g.proposer.submit(caller{}, &pb.Command{Channel: subject, Op: &pb.Command_Report{Report: report.Proto()}})
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for pace.Sleep(ctx, reportPoll) {
+	for pace.Sleep(ctx, commitPoll) {
 		g.mu.Lock()
 		applied := g.machine.Reported(subject, report)
 		g.mu.Unlock()

@@ -1,0 +1,176 @@
+// Package vod serves recordings under /vod/ID/. The recorders make the files, and a gateway decides who may have them.
+package vod
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"path"
+	"regexp"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
+)
+
+const (
+	// currentFile, under a channel's name, gives the ID of its live recording.
+	currentFile = "current.json"
+	// answerLimit is how long a viewer waits for a recorder, or for the ledger. Players take an error much worse than a wait.
+	answerLimit = 6 * time.Second
+	// A fetch from a recorder costs CPU too, so a segment takes its turn before its size is known.
+	usualSegmentBytes = 1 << 20
+	rememberedLengths = 8192
+)
+
+// Caches keep a recording for less time than its files stay right, so that a takedown reaches them.
+var (
+	eventPlaylist = viewers.NewKind("recorded_playlist", viewers.PlaylistType, "public, max-age=0, s-maxage=1")
+	readyPlaylist = viewers.NewKind("recorded_playlist", viewers.PlaylistType, "public, max-age=60")
+	segment       = viewers.NewKind("recorded_segment", "video/mp2t", "public, max-age=600, immutable")
+	manifest      = viewers.NewKind("manifest", "application/octet-stream", "public, max-age=0, s-maxage=1")
+	current       = viewers.NewKind("manifest", "application/json", "public, max-age=1")
+)
+
+var (
+	errNotFound    = viewers.RefuseEverywhere(http.StatusNotFound, "there is no such recording, or it has no such file; start from index.m3u8")
+	errNotRecorded = viewers.RefuseEverywhere(http.StatusNotFound, "the channel is not being recorded now")
+	errDamaged     = viewers.Refuse(http.StatusInternalServerError, library.ErrDamaged.Error())
+	errNoRecorder  = viewers.Refuse(http.StatusServiceUnavailable, "no recorder could read the recording in time; try again")
+)
+
+var acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(,|$|;\s*q=(1|0\.\d*[1-9]))`)
+
+// A Library is the recorders'.
+type Library interface {
+	File(ctx context.Context, r library.FileRequest, admit func(bytes int) error) (library.File, error)
+	List(ctx context.Context, r library.ListRequest) ([]library.Summary, error)
+}
+
+// A Route implements viewers.Route.
+type Route struct {
+	registry  Registry
+	library   Library
+	downloads downloads
+	// lengths has the most entries that each live recording was seen with, so that its playlist never shrinks when a recorder fails.
+	lengths *lru.Cache[string, int]
+	warn    rate.Sometimes
+}
+
+// New returns a route whose downloads count against the budget.
+func New(registry Registry, recorders Library, memory *budget.Budget) *Route {
+	route := &Route{registry: registry, library: recorders, downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second}}
+	route.lengths, _ = lru.New[string, int](rememberedLengths) // Only a size of 0 is refused.
+	return route
+}
+
+// Subject takes a recording's ID, or a channel's name.
+func (route *Route) Subject(ctx context.Context, name string) (viewers.Subject, error) {
+	subject := viewers.Subject{Channel: name}
+	if channel, _, ok := recording.ParseID(name); ok {
+		subject = viewers.Subject{Channel: channel, Recording: name}
+	}
+	if !route.registry.MayExist(ctx, subject.Channel) {
+		return subject, errNotFound
+	}
+	return subject, nil
+}
+
+// Serve implements viewers.Route.
+func (route *Route) Serve(r *viewers.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), answerLimit)
+	defer cancel()
+	channel, err := servedChannel(ctx, route.registry, r.Subject.Channel)
+	switch {
+	case err != nil:
+	case r.Subject.Recording != "":
+		err = route.serveFile(ctx, r, library.Recording{Channel: channel, ID: r.Subject.Recording})
+	case r.File == currentFile:
+		err = route.serveCurrent(ctx, r, channel)
+	default:
+		err = errNotFound
+	}
+	return route.explain(r, err)
+}
+
+func (route *Route) explain(r *viewers.Request, err error) error {
+	switch {
+	case errors.Is(err, recording.ErrNotFound):
+		return errNotFound
+	case errors.Is(err, library.ErrDamaged):
+		return errDamaged
+	case errors.Is(err, library.ErrUnavailable):
+		if r.Context().Err() == nil {
+			route.warn.Do(func() { slog.Warn("a recording could not be served", "channel", r.Subject.Channel, "error", err) })
+		}
+		return errNoRecorder
+	}
+	return err
+}
+
+func (route *Route) serveCurrent(ctx context.Context, r *viewers.Request, channel recording.Channel) error {
+	newest, err := route.library.List(ctx, library.ListRequest{Channel: channel, Limit: 1})
+	if err != nil {
+		return err
+	}
+	if len(newest) == 0 || !newest[0].Live() {
+		return errNotRecorded
+	}
+	body, _ := json.Marshal(map[string]string{"id": newest[0].ID})
+	return r.Send(viewers.Answer{Kind: current, Public: !newest[0].Private, Body: body})
+}
+
+func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of library.Recording) error {
+	request, expectedBytes := library.FileRequest{Recording: of, Name: r.File}, 0
+	if r.File == library.IndexFile {
+		request.Name = hls.IndexFor(r.Request)
+	} else if r.File == library.ManifestFile || path.Ext(r.File) == ".m3u8" {
+		request.AtLeast, _ = route.lengths.Get(of.ID)
+	}
+	switch path.Ext(r.File) {
+	case ".m3u8":
+		r.ResponseHeader().Set("Vary", "Accept-Encoding")
+		request.Gzip = acceptsGzip.MatchString(r.Header.Get("Accept-Encoding"))
+	case ".ts":
+		expectedBytes = usualSegmentBytes
+	}
+	if err := r.AwaitTurn(expectedBytes); err != nil {
+		return err
+	}
+	download := route.downloads.begin()
+	defer download.end()
+	file, err := route.library.File(ctx, request, download.admit)
+	if err != nil {
+		return err
+	}
+	if seen, _ := route.lengths.Get(of.ID); !file.Ready && file.Entries > seen {
+		route.lengths.Add(of.ID, file.Entries)
+	}
+	if file.Gzipped {
+		r.ResponseHeader().Set("Content-Encoding", "gzip")
+	}
+	download.sending(r.LimitSending())
+	return r.Send(viewers.Answer{Kind: kindOf(r.File, file.Ready), Public: !file.Private, Body: file.Body, Hash: file.Hash})
+}
+
+func kindOf(name string, ready bool) *viewers.Kind {
+	switch extension := path.Ext(name); {
+	case extension == ".ts":
+		return segment
+	case extension == ".m3u8" && ready:
+		return readyPlaylist
+	case extension == ".m3u8":
+		return eventPlaylist
+	case name == library.ManifestFile:
+		return manifest
+	}
+	return viewers.Proof
+}

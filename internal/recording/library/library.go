@@ -1,0 +1,139 @@
+// Package library reads recordings. It runs in each recorder, where it makes the files under /vod/, lists and deletes
+// recordings, and applies retention. Gateways and admins call it through a Client, so they need no key to the store.
+package library
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// The caches take about 100 MB when full, however long the recordings are.
+	cachedHeads, cachedPages, cachedPageTexts = 1024, 256, 4096
+	// readsAtOnce bounds one request's reads of the store.
+	readsAtOnce = 32
+)
+
+// errBehind means that another recorder may have entries which this one cannot read yet.
+var errBehind = errors.New("this recorder does not have the recording's newest segments")
+
+// A Ledger says what has become of a channel that has recordings.
+type Ledger interface {
+	GetRetention(context.Context, *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error)
+}
+
+// A Library is safe for concurrent use.
+type Library struct {
+	store *recording.Store
+	// reader also has the segments that this recorder has yet to store.
+	reader recording.Reader
+	ledger Ledger
+
+	heads     *lru.Cache[recording.Ref, cachedHead]
+	pages     *lru.Cache[pageKey, []recording.Entry]
+	pageTexts *lru.Cache[pageTextKey, []byte]
+	// meters has a *storageMeter for each account that was asked about.
+	meters sync.Map
+}
+
+type cachedHead struct {
+	*recording.Head
+	read time.Time
+}
+
+type pageKey struct {
+	id string
+	at recording.Location
+}
+
+// New returns a recorder's library.
+func New(store *recording.Store, reader recording.Reader, ledger Ledger) *Library {
+	l := &Library{store: store, reader: reader, ledger: ledger}
+	l.heads, _ = lru.New[recording.Ref, cachedHead](cachedHeads) // Only a size of 0 is refused.
+	l.pages, _ = lru.New[pageKey, []recording.Entry](cachedPages)
+	l.pageTexts, _ = lru.New[pageTextKey, []byte](cachedPageTexts)
+	return l
+}
+
+// headOrTombstone returns the head of a recording, deleted or not, as it was at most maxAge ago.
+func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
+	_, number, ok := recording.ParseID(id)
+	if !ok {
+		return nil, recording.ErrNotFound
+	}
+	ref := recording.Ref{Channel: channel, Number: number}
+	head, ok := l.heads.Get(ref)
+	if !ok || time.Since(head.read) >= maxAge {
+		head.read = time.Now()
+		var err error
+		if head.Head, err = l.reader.Head(ctx, ref); err != nil {
+			return nil, err
+		}
+		l.heads.Add(ref, head)
+	}
+	if head.Manifest.ID != id {
+		return nil, recording.ErrNotFound
+	}
+	return head.Head, nil
+}
+
+func (l *Library) head(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
+	head, err := l.headOrTombstone(ctx, channel, id, maxAge)
+	if err == nil && head.Deleted {
+		return nil, recording.ErrNotFound
+	}
+	return head, err
+}
+
+// readPage returns the entries that a head counts in one of its pages.
+func (l *Library) readPage(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
+	entries, err := l.reader.Page(ctx, head, index)
+	if err != nil {
+		return nil, err
+	}
+	count := pageLength(&head.Manifest, index)
+	if len(entries) < count {
+		return nil, errBehind
+	}
+	return entries[:count], nil
+}
+
+// page is readPage through a cache.
+func (l *Library) page(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
+	key := pageKey{head.Manifest.ID, head.Pages[index].Location}
+	if entries, ok := l.pages.Get(key); ok {
+		return entries, nil
+	}
+	entries, err := l.readPage(ctx, head, index)
+	if stored := key.at.Pack != 0; err == nil && stored {
+		l.pages.Add(key, entries)
+	}
+	return entries, err
+}
+
+func pageLength(m *proof.Manifest, index int) int {
+	return min(proof.PageEntries, int(m.Entries)-index*proof.PageEntries)
+}
+
+// readAll returns read(0) to read(count-1), several of which run at once.
+func readAll[T any](ctx context.Context, count int, read func(ctx context.Context, i int) (T, error)) ([]T, error) {
+	results := make([]T, count)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readsAtOnce)
+	for i := range count {
+		group.Go(func() (err error) {
+			results[i], err = read(ctx, i)
+			return err
+		})
+	}
+	return results, group.Wait()
+}

@@ -1,0 +1,82 @@
+package library
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
+)
+
+const (
+	day = 24 * time.Hour
+	// A walk over the store is followed by a rest this many times as long, so that its cost stays small in a store of any size.
+	restFactor = 20
+	// These bound the rest between two sweeps.
+	shortestRest, longestRest = 10 * time.Second, time.Hour
+	// sweepTimeout is for one channel. The next sweep goes on where it stopped.
+	sweepTimeout = 10 * time.Minute
+)
+
+// RunRetention deletes expired recordings, and those of deleted channels, until ctx ends. It looks only at the channels that this recorder owns.
+func (l *Library) RunRetention(ctx context.Context, owns func(channel string) bool) {
+	for rest := shortestRest; pace.Sleep(ctx, rest); {
+		began := time.Now()
+		if err := l.Sweep(ctx, owns); err != nil && ctx.Err() == nil {
+			slog.Warn("some expired recordings could not be deleted, and will be tried again", "error", err)
+		}
+		rest = min(max(restFactor*time.Since(began), shortestRest), longestRest)
+	}
+}
+
+// Sweep is one pass of RunRetention. It goes on past a channel that fails, and returns the last error.
+func (l *Library) Sweep(ctx context.Context, owns func(channel string) bool) (failure error) {
+	for channel, err := range l.store.Channels(ctx, "") {
+		if err == nil && owns(channel.Name) {
+			err = l.sweepChannel(ctx, channel)
+		}
+		if err != nil {
+			failure = err
+		}
+	}
+	return failure
+}
+
+func (l *Library) retentionOf(ctx context.Context, c recording.Channel) (*pb.GetRetentionResponse, error) {
+	return l.ledger.GetRetention(ctx, &pb.GetRetentionRequest{Account: c.Account, Channel: c.Name, CreationId: c.CreationID})
+}
+
+func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	retention, err := l.retentionOf(ctx, channel)
+	if err != nil {
+		return err
+	}
+	// The ledger's date decides, so that one machine's wrong clock deletes nothing.
+	now, channelDeleted := time.UnixMilli(retention.NowUnixMs), retention.State == pb.GetRetentionResponse_STATE_DELETED
+	newest := true
+	for head, err := range l.allHeads(ctx, channel) {
+		if err != nil {
+			return err
+		}
+		age := now.Sub(endOf(head))
+		expired := retention.Days > 0 && age > time.Duration(retention.Days)*day
+		switch {
+		case head.Deleted && age > day && (!newest || channelDeleted):
+			err = l.store.Forget(ctx, head.Ref)
+		case head.Deleted: // Its deletion may have been interrupted.
+			err = l.store.Delete(ctx, head.Ref)
+		case head.Manifest.Ready && (expired || channelDeleted):
+			slog.Info("deleting a recording", "recording", head.Manifest.ID, "retention_days", retention.Days, "channel_deleted", channelDeleted)
+			err = l.store.Delete(ctx, head.Ref)
+		}
+		if newest = false; err != nil && !errors.Is(err, recording.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+// Package recordingtest writes recordings with true proofs, and serves them as recorders do.
+package recordingtest
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/testutil/prooftest"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+var (
+	signers = prooftest.NewSigners()
+	// Network is the key that all proofs and manifests go back to.
+	Network  = signers.Network.Key()
+	recorder = identity.Issue(signers.Network, proof.RoleRecorder, "recorder-1")
+	// News is a channel.
+	News = recording.Channel{Account: "acme", Name: "news", CreationID: 7}
+)
+
+// firstPosition keeps positions apart from entry numbers.
+const firstPosition = 1000
+
+// NewStore returns an empty one, in a folder.
+func NewStore(t testing.TB) *recording.Store {
+	store, err := recording.Open(t.TempDir(), recording.Credentials{})
+	require.NoError(t, err)
+	_, err = store.Claim(t.Context(), Network)
+	require.NoError(t, err)
+	return store
+}
+
+// A Writer adds packs to one recording, which starts at prooftest.Time.
+type Writer struct {
+	recording.Tip
+	t     testing.TB
+	store *recording.Store
+}
+
+// Begin returns the writer of a channel's recording with this number.
+func Begin(t testing.TB, store *recording.Store, channel recording.Channel, number uint32) *Writer {
+	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), t, store}
+}
+
+// Name is what a client asks for.
+func (w *Writer) Name() library.Recording {
+	return library.Recording{Channel: w.Ref.Channel, ID: w.Manifest.ID}
+}
+
+// Segment returns the bytes that a writer gives to an entry's rendition.
+func Segment(rendition string, entry int) []byte {
+	return fmt.Appendf(nil, "%s of entry %d", rendition, entry)
+}
+
+// SegmentFile names the file that has those bytes.
+func SegmentFile(rendition string, entry int) string {
+	return library.SegmentFile(rendition, entry, proof.Sum(Segment(rendition, entry)))
+}
+
+// Write stores one pack, with an entry of the default ladder for each letter: s is a segment, d one after a discontinuity,
+// p one that lacks 240p, g a listed gap and l a lost segment. A final full stop makes the recording ready.
+func (w *Writer) Write(letters string) *Writer {
+	draft, ready := w.Draft(), false
+	draft.AddRungs(proof.DefaultLadder())
+	for i, letter := range letters {
+		if ready = letter == '.'; !ready {
+			entry, blobs := w.entry(int(w.Manifest.Entries)+i, letter)
+			draft.Add(entry, 0, blobs)
+		}
+	}
+	pack := draft.Sign(Network, recorder, ready)
+	require.NoError(w.t, w.store.Write(w.t.Context(), pack))
+	w.Tip = pack.Tip
+	return w
+}
+
+func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash][]byte) {
+	e := recording.Entry{DurationMs: 2000, Discontinuity: letter == 'd', Gap: map[rune]proof.GapKind{'g': proof.GapListed, 'l': proof.GapLost}[letter]}
+	e.Position, e.Listing.Time = proof.Position(firstPosition+number), prooftest.Time+2000*uint64(number)
+	blobs := map[proof.Hash][]byte{}
+	var outputs [][]byte
+	for _, rung := range proof.DefaultLadder() {
+		if letter == 'p' && rung.Name == "240p" {
+			break
+		}
+		data := Segment(rung.Name, number)
+		outputs, blobs[proof.Sum(data)] = append(outputs, data), data
+		e.Listing.Renditions = append(e.Listing.Renditions, playlist.Rendition{
+			Name: rung.Name, Hash: proof.Sum(data), Bytes: uint32(len(data)), Width: 2 * rung.Height, Height: rung.Height, Codecs: "avc1.64001f",
+		})
+	}
+	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
+	e.Listing.Proof, blobs[proof.Sum(signed)] = proof.Sum(signed), signed
+	return e, blobs
+}
+
+// Handler serves a library to a caller with this role.
+func Handler(l *library.Library, role proof.Role) http.Handler {
+	return l.Handler(func(*http.Request) proof.Role { return role })
+}
+
+// Serve returns a client of some recorders, which it asks in this order.
+func Serve(t testing.TB, recorders ...http.Handler) *library.Client {
+	var addresses []string
+	client := &library.Client{Addresses: func(context.Context, string) ([]string, error) { return addresses, nil }}
+	for _, handler := range recorders {
+		server := httptest.NewTLSServer(handler)
+		t.Cleanup(server.Close)
+		addresses, client.Transport = append(addresses, server.Listener.Addr().String()), server.Client().Transport.(*http.Transport)
+	}
+	client.Transport.MaxIdleConnsPerHost = 16
+	return client
+}

@@ -1,0 +1,138 @@
+package verify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// maxRecordedPlaylistBytes is enough for a month.
+	maxRecordedPlaylistBytes = 128 << 20
+	// catchUpLimit is how long a live recording's playlist and manifest may differ in length. Caches keep each for a second.
+	catchUpLimit = 10 * time.Second
+)
+
+var recordedLines = regexp.MustCompile(`^(#EXT-X-PLAYLIST-TYPE:(EVENT|VOD)|#EXT-X-TARGETDURATION:\d+|#EXT-X-MEDIA-SEQUENCE:0` +
+	`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,` + anyLine + `)$`)
+
+func (c *recordingCheck) playlistFile(name string) string {
+	if c.forChromium {
+		name += ".chromium"
+	}
+	return name + ".m3u8"
+}
+
+// readPlaylist first gives what the user's own URL brought, which a query or a redirect may have made another.
+func (c *recordingCheck) readPlaylist(ctx context.Context, name string) (text []byte, _ error) {
+	if text, c.startText = c.startText, nil; text != nil {
+		return text, nil
+	}
+	return c.files.read(ctx, c.playlistFile(name), maxRecordedPlaylistBytes)
+}
+
+func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) error {
+	text, err := c.readPlaylist(ctx, "index")
+	if err != nil {
+		return err
+	}
+	var index m3u8.Multivariant
+	if err := index.Unmarshal(text); err != nil {
+		return fmt.Errorf("%s is not a playlist: %w", library.IndexFile, err)
+	}
+	for _, v := range index.Variants {
+		if !slices.ContainsFunc(recorded, func(name string) bool { return v.URI == c.playlistFile(name) }) {
+			return fmt.Errorf("%s lists %q, which is not one of the recording's renditions", library.IndexFile, v.URI)
+		}
+	}
+	return checkLines(&url.URL{Path: library.IndexFile}, text, indexLines, len(index.Variants))
+}
+
+func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*m3u8.Media, error) {
+	text, err := c.readPlaylist(ctx, rendition)
+	if err != nil {
+		return nil, err
+	}
+	var media m3u8.Media
+	if err := media.Unmarshal(text); err != nil {
+		return nil, fmt.Errorf("%s is not a playlist: %w", c.playlistFile(rendition), err)
+	}
+	if _, rest, _ := bytes.Cut(text, []byte("#EXT-X-ENDLIST")); len(bytes.TrimSpace(rest)) > 0 {
+		return nil, fmt.Errorf("%s is cut short by an EXT-X-ENDLIST before its last line", c.playlistFile(rendition))
+	}
+	return &media, checkLines(&url.URL{Path: c.playlistFile(rendition)}, text, recordedLines, len(media.Segments))
+}
+
+// listedSegments returns a playlist's, which are as many as the manifest's entries. While a recording grows, it reads again whichever is behind.
+func (c *recordingCheck) listedSegments(ctx context.Context, rendition string) ([]*m3u8.MediaSegment, error) {
+	growing := !c.manifest.Ready && !c.now.IsZero()
+	media, err := c.readMedia(ctx, rendition)
+	for began := time.Now(); err == nil; {
+		mismatch := c.compareLength(media)
+		if mismatch == nil {
+			return media.Segments, nil
+		}
+		if !growing || time.Since(began) > catchUpLimit {
+			return nil, fmt.Errorf("%s %w", c.playlistFile(rendition), mismatch)
+		}
+		if !pace.Sleep(ctx, askAgainAfter) {
+			return nil, ctx.Err()
+		}
+		if len(media.Segments) < len(c.entries) || c.manifest.Ready {
+			media, err = c.readMedia(ctx, rendition)
+		} else {
+			err = c.readSigned(ctx)
+		}
+	}
+	return nil, err
+}
+
+func (c *recordingCheck) compareLength(media *m3u8.Media) error {
+	switch listed, signed := len(media.Segments), len(c.entries); {
+	case listed < signed:
+		return fmt.Errorf("lists %d segments, and the recorder signed for %d: some were dropped, or it was cut short", listed, signed)
+	case listed > signed:
+		return fmt.Errorf("lists %d segments, and the recorder signed for only %d", listed, signed)
+	case media.Endlist != c.manifest.Ready:
+		return errors.New("and the recorder differ on whether the recording has ended, so it may have been cut short")
+	}
+	return nil
+}
+
+// compareEntry holds a playlist's tags against a signed entry. It returns the rendition that must be there, or none for a gap.
+func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, rendition string) (expected string, _ error) {
+	e := c.entries[number]
+	has := func(name string) bool { return slices.Contains(e.Renditions, proof.RenditionName(name)) }
+	if c.forChromium && !has(rendition) {
+		rendition = path.Dir(listed.URI)
+	}
+	duration := time.Duration(cmp.Or(e.DurationMs, library.UsualDurationMs)) * time.Millisecond
+	switch {
+	case listed.Gap && has(rendition):
+		return "", errors.New("it was dropped: the playlist has a gap where the recorder signed for a segment")
+	case !listed.Gap && !has(rendition):
+		return "", errors.New("the playlist has a segment where the recorder signed for none")
+	case listed.Duration.Round(time.Millisecond) != duration:
+		return "", fmt.Errorf("the playlist gives it %v, and the recorder signed for %v: it was moved or altered", listed.Duration, duration)
+	case number > 0 && listed.Discontinuity != (e.Discontinuity || c.forChromium && listed.Gap):
+		return "", errors.New("the playlist and the recorder differ on whether it follows a discontinuity")
+	case listed.DateTime != nil && !listed.DateTime.Equal(dateOf(e.Time)):
+		return "", fmt.Errorf("the playlist dates it %s, and the recorder %s", listed.DateTime.Format(time.RFC3339Nano), dateOf(e.Time).Format(time.RFC3339Nano))
+	case listed.Gap:
+		return "", nil
+	}
+	return rendition, nil
+}

@@ -1,0 +1,103 @@
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const segmentsAtOnce = 8
+
+func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (RecordedRendition, error) {
+	result := RecordedRendition{Name: rendition}
+	segments, err := c.listedSegments(ctx, rendition)
+	if err != nil {
+		return result, err
+	}
+	var mu sync.Mutex
+	group, running := errgroup.WithContext(ctx)
+	group.SetLimit(segmentsAtOnce)
+	for number := 0; number < len(segments) && running.Err() == nil; number++ {
+		group.Go(func() error {
+			bytes, err := c.checkEntry(running, number, segments[number], rendition)
+			if err != nil {
+				return fmt.Errorf("%s, segment %d: %w", rendition, number, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if segments[number].Gap {
+				result.Gaps++
+			} else if bytes > 0 {
+				result.Segments, result.Bytes = result.Segments+1, result.Bytes+int64(bytes)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	return result, ctx.Err()
+}
+
+// checkEntry returns the size of the segment, if it fetched one.
+func (c *recordingCheck) checkEntry(ctx context.Context, number int, listed *m3u8.MediaSegment, rendition string) (bytes int, _ error) {
+	expected, err := c.compareEntry(number, listed, rendition)
+	switch skipped := c.sample > 0 && number*c.sample%len(c.entries) >= c.sample; {
+	case err != nil:
+		return 0, err
+	case expected == "":
+		return 0, c.checkGap(ctx, listed.URI, library.GapFile(rendition, number))
+	case !library.IsSegmentFile(listed.URI, expected, number):
+		return 0, fmt.Errorf("the playlist lists %s in its place: segments were moved or replaced", listed.URI)
+	case skipped:
+		return 0, nil
+	}
+	return c.checkSegment(ctx, number, listed.URI, expected)
+}
+
+// checkGap makes sure that there is nothing to play, since some players ignore the tag.
+func (c *recordingCheck) checkGap(ctx context.Context, uri, usual string) error {
+	if uri != usual {
+		return fmt.Errorf("it is a gap, but the playlist lists %s", uri)
+	}
+	_, err := c.files(ctx, uri, proof.MaxOutputBytes)
+	if err == nil {
+		return fmt.Errorf("it is a gap, but %s exists, so a player that ignores the tag may play it", uri)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+func (c *recordingCheck) checkSegment(ctx context.Context, number int, uri, rendition string) (bytes int, _ error) {
+	entry := c.entries[number]
+	raw, err := c.files.read(ctx, library.ProofFile(number), maxProofBytes)
+	if err != nil {
+		return 0, err
+	}
+	if proof.Sum(raw) != entry.Proof {
+		return 0, errors.New("its proof is not the one that the recorder signed for: it was altered, or moved from elsewhere")
+	}
+	p, err := proof.Parse(raw)
+	if err != nil {
+		return 0, err
+	}
+	data, err := c.files.read(ctx, uri, proof.MaxOutputBytes)
+	if err != nil {
+		return 0, err
+	}
+	got := proof.Segment{Channel: c.manifest.Channel, Position: entry.Position, Rendition: rendition, Hash: proof.Sum(data)}
+	if origin, _ := p.Origin(rendition); origin.Hash != got.Hash {
+		return 0, fmt.Errorf("the bytes of %s are not those in its proof: they were altered, or moved from elsewhere", uri)
+	}
+	return len(data), p.Verify(c.network, got)
+}
