@@ -75,6 +75,22 @@ gateway:
   # Signs the requests to both: 24 to 64 random bytes, in base64. Either URL needs it.
   webhook_secret: ""
 
+ingest:
+  network: network.json
+  # This process's key, from `tombola network issue ingest NAME`.
+  key: ingest.key
+  # For encoders. SRT is UDP. "" turns one off.
+  rtmp: 127.0.0.1:1935
+  srt: 127.0.0.1:8890
+  rtmps: ""
+  # The certificate chain and private key of rtmps, in PEM. A renewal needs no restart.
+  tls_cert: ""
+  tls_key: ""
+  # The name at which encoders reach those ports. Channels' URLs have it. "" means the host that they listen on.
+  host: ""
+  # Bounds the process, and so its encoders. 0 means an eighth of the memory of the machine, or of its cgroup.
+  memory_mb: 0
+
 # Referees read this section too.
 worker:
   network: network.json

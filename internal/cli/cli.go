@@ -36,6 +36,7 @@ type commands struct {
 	Key     keyCommands     `cmd:"" group:"Running a network" help:"Make and read key files."`
 	Ledger  ledgerCommands  `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
 	Gateway gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
+	Ingest  ingestCommand   `cmd:"" group:"Running a network" help:"Run an ingest process, which holds RTMP and SRT encoders."`
 	Referee refereeCommand  `cmd:"" group:"Running a network" help:"Run a referee."`
 
 	Fund       fundCommands       `cmd:"" group:"Running a network" help:"Fill or show the fund that repays accounts for the network's trouble. Needs the admin key."`

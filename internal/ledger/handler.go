@@ -66,6 +66,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
+	api.LedgerServiceJoinIngestProcedure:         {proof.RoleIngest},
 	api.LedgerServiceSyncProcedure:               {proof.RoleGateway, proof.RoleAdmin},
 	api.LedgerServiceBuyBooksProcedure:           gateway,
 	api.LedgerServiceLodgeProcedure:              gateway,

@@ -830,6 +830,7 @@ type ListChannelsResponse struct {
 	Next string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	// One for each channel.
 	Activities    []*Activity `protobuf:"bytes,4,rep,name=activities,proto3" json:"activities,omitempty"`
+	Ingests       []*Ingest   `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -888,6 +889,13 @@ func (x *ListChannelsResponse) GetNext() string {
 func (x *ListChannelsResponse) GetActivities() []*Activity {
 	if x != nil {
 		return x.Activities
+	}
+	return nil
+}
+
+func (x *ListChannelsResponse) GetIngests() []*Ingest {
+	if x != nil {
+		return x.Ingests
 	}
 	return nil
 }
@@ -2905,6 +2913,7 @@ type InspectResponse struct {
 	Revoked     []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The round in which each of the gateways last reported, by name, if that was asked for.
 	GatewaysHeard map[string]uint64 `protobuf:"bytes,70,rep,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Ingests       []*Ingest         `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3068,6 +3077,13 @@ func (x *InspectResponse) GetRevoked() []*Holder {
 func (x *InspectResponse) GetGatewaysHeard() map[string]uint64 {
 	if x != nil {
 		return x.GatewaysHeard
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetIngests() []*Ingest {
+	if x != nil {
+		return x.Ingests
 	}
 	return nil
 }
@@ -5831,7 +5847,7 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/docket.proto\x1a\x18tombola/v1/records.proto\"q\n" +
+	"tombola.v1\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/docket.proto\x1a\x17tombola/v1/ingest.proto\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -5901,14 +5917,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
-	"\x05usage\x18\x05 \x01(\bR\x05usage\"\xc2\x01\n" +
+	"\x05usage\x18\x05 \x01(\bR\x05usage\"\xf0\x01\n" +
 	"\x14ListChannelsResponse\x12/\n" +
 	"\bchannels\x18\x01 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x124\n" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
-	"activities\"\xce\x02\n" +
+	"activities\x12,\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xce\x02\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -6091,7 +6108,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\x91\a\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xbf\a\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -6112,7 +6129,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\rround_unix_ms\x18\x10 \x01(\x03R\vroundUnixMs\x12$\n" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12U\n" +
-	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x1a@\n" +
+	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x12,\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -6290,7 +6308,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xe9\x16\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xb6\x17\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6337,7 +6355,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vGetVersions\x12\x1e.tombola.v1.GetVersionsRequest\x1a\x14.tombola.v1.Versions\x12E\n" +
 	"\fRaiseVersion\x12\x1f.tombola.v1.RaiseVersionRequest\x1a\x14.tombola.v1.Versions\x12?\n" +
 	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x12c\n" +
-	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponse\x12K\n" +
+	"\n" +
+	"JoinIngest\x12\x1d.tombola.v1.JoinIngestRequest\x1a\x1e.tombola.v1.JoinIngestResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_ledger_proto_rawDescOnce sync.Once
@@ -6442,26 +6462,29 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Profile)(nil),                    // 86: tombola.v1.Profile
 	(*Channel)(nil),                    // 87: tombola.v1.Channel
 	(*Gateway)(nil),                    // 88: tombola.v1.Gateway
-	(*Operator)(nil),                   // 89: tombola.v1.Operator
-	(*Worker)(nil),                     // 90: tombola.v1.Worker
-	(*Engine)(nil),                     // 91: tombola.v1.Engine
-	(*Rules)(nil),                      // 92: tombola.v1.Rules
-	(*Conviction)(nil),                 // 93: tombola.v1.Conviction
-	(*Day)(nil),                        // 94: tombola.v1.Day
-	(*Draw)(nil),                       // 95: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 96: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 97: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 98: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 99: tombola.v1.Book
-	(*Fund)(nil),                       // 100: tombola.v1.Fund
-	(*Slice)(nil),                      // 101: tombola.v1.Slice
-	(*Tally)(nil),                      // 102: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 103: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 104: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 105: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 106: tombola.v1.Evidence
-	(*GetFundResponse)(nil),            // 107: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 108: tombola.v1.Payment
+	(*Ingest)(nil),                     // 89: tombola.v1.Ingest
+	(*Operator)(nil),                   // 90: tombola.v1.Operator
+	(*Worker)(nil),                     // 91: tombola.v1.Worker
+	(*Engine)(nil),                     // 92: tombola.v1.Engine
+	(*Rules)(nil),                      // 93: tombola.v1.Rules
+	(*Conviction)(nil),                 // 94: tombola.v1.Conviction
+	(*Day)(nil),                        // 95: tombola.v1.Day
+	(*Draw)(nil),                       // 96: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 97: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 98: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 99: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 100: tombola.v1.Book
+	(*Fund)(nil),                       // 101: tombola.v1.Fund
+	(*Slice)(nil),                      // 102: tombola.v1.Slice
+	(*Tally)(nil),                      // 103: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 104: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 105: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 106: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 107: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 108: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 109: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 110: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 111: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	84,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
@@ -6473,188 +6496,192 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	87,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
 	88,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	62,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	62,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	89,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	90,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	91,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	92,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	93,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	94,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	92,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	95,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	90,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	88,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	91,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	96,  // 24: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	92,  // 25: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	95,  // 26: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	85,  // 27: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	87,  // 28: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	90,  // 29: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	88,  // 30: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	91,  // 31: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	97,  // 32: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	98,  // 33: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	93,  // 34: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	63,  // 35: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	64,  // 36: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	35,  // 37: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	35,  // 38: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	35,  // 39: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	65,  // 40: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	66,  // 41: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	67,  // 42: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	92,  // 43: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	85,  // 44: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	89,  // 45: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	90,  // 46: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	88,  // 47: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	93,  // 48: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	87,  // 49: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	99,  // 50: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	95,  // 51: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	91,  // 52: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	100, // 53: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	97,  // 54: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	68,  // 55: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	44,  // 56: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 57: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 58: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 59: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 60: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 61: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 62: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	69,  // 63: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	97,  // 64: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 65: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 66: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 67: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	70,  // 68: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	71,  // 69: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	72,  // 70: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	90,  // 71: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	73,  // 72: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	93,  // 73: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	75,  // 74: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	65,  // 75: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	74,  // 76: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	77,  // 77: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	50,  // 78: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	50,  // 79: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	78,  // 80: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	51,  // 81: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	79,  // 82: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	80,  // 83: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	50,  // 84: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	81,  // 85: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	97,  // 86: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	82,  // 87: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	83,  // 88: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	101, // 89: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	102, // 90: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	85,  // 91: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	87,  // 92: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	91,  // 93: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	99,  // 94: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	35,  // 95: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	93,  // 96: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	76,  // 97: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	102, // 98: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	51,  // 99: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	54,  // 100: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 101: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 102: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 103: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 104: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 105: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 106: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 107: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 108: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	103, // 109: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	104, // 110: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	105, // 111: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 112: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 113: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 114: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 115: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 116: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 117: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 118: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 119: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 120: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 121: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 122: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 123: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 124: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	106, // 125: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	28,  // 126: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	29,  // 127: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	31,  // 128: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	33,  // 129: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	36,  // 130: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	38,  // 131: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	40,  // 132: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	42,  // 133: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	43,  // 134: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	97,  // 135: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 136: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	46,  // 137: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	44,  // 138: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	47,  // 139: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	59,  // 140: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	60,  // 141: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	48,  // 142: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	55,  // 143: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	85,  // 144: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	85,  // 145: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	85,  // 146: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	85,  // 147: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	85,  // 148: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	85,  // 149: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 150: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	107, // 151: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	100, // 152: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	85,  // 153: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	87,  // 154: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	87,  // 155: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 156: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	89,  // 157: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	89,  // 158: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 159: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	89,  // 160: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	90,  // 161: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	90,  // 162: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 163: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	108, // 164: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	93,  // 165: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	93,  // 166: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 167: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	106, // 168: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 169: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 170: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 171: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 172: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 173: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 174: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	91,  // 175: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	91,  // 176: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	97,  // 177: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 178: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 179: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 180: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 181: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	61,  // 182: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	61,  // 183: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	49,  // 184: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	56,  // 185: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	144, // [144:186] is the sub-list for method output_type
-	102, // [102:144] is the sub-list for method input_type
-	102, // [102:102] is the sub-list for extension type_name
-	102, // [102:102] is the sub-list for extension extendee
-	0,   // [0:102] is the sub-list for field type_name
+	89,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	62,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	62,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	90,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	91,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	92,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	93,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	94,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	95,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	93,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	96,  // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	91,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	88,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	92,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	97,  // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	93,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	96,  // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	85,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	87,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	91,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	88,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	92,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	98,  // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	99,  // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	94,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	63,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	64,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	35,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	35,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	35,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	65,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	66,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	67,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	93,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	85,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	90,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	91,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	88,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	94,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	87,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	100, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	96,  // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	92,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	101, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	98,  // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	68,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	89,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	44,  // 58: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 59: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 60: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 61: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 62: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 63: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 64: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	69,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	98,  // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 67: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 68: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 69: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	70,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	71,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	72,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	91,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	73,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	94,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	75,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	65,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	74,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	77,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	50,  // 80: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	50,  // 81: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	78,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	51,  // 83: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	79,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	80,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	50,  // 86: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	81,  // 87: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	98,  // 88: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	82,  // 89: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	83,  // 90: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	102, // 91: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	103, // 92: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	85,  // 93: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	87,  // 94: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	92,  // 95: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	100, // 96: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	35,  // 97: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	94,  // 98: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	76,  // 99: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	103, // 100: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	51,  // 101: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	54,  // 102: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 103: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 104: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 105: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 106: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 107: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 108: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 109: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 110: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	104, // 111: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	105, // 112: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	106, // 113: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 114: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 115: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 116: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 117: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 118: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 119: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 120: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 121: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 122: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 123: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 124: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 125: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 126: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	107, // 127: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	28,  // 128: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	29,  // 129: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	31,  // 130: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	33,  // 131: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	36,  // 132: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	38,  // 133: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	40,  // 134: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	42,  // 135: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	43,  // 136: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	98,  // 137: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 138: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	46,  // 139: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	44,  // 140: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	47,  // 141: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	59,  // 142: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	60,  // 143: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	48,  // 144: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	55,  // 145: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	108, // 146: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	85,  // 147: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	85,  // 148: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	85,  // 149: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	85,  // 150: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	85,  // 151: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	85,  // 152: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 153: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	109, // 154: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	101, // 155: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	85,  // 156: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	87,  // 157: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	87,  // 158: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 159: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	90,  // 160: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	90,  // 161: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 162: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	90,  // 163: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	91,  // 164: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	91,  // 165: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 166: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	110, // 167: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	94,  // 168: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	94,  // 169: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 170: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	107, // 171: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 172: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 173: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 174: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 175: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 176: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 177: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	92,  // 178: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	92,  // 179: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	98,  // 180: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 181: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 182: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 183: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 184: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	61,  // 185: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	61,  // 186: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	49,  // 187: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	56,  // 188: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	111, // 189: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	147, // [147:190] is the sub-list for method output_type
+	104, // [104:147] is the sub-list for method input_type
+	104, // [104:104] is the sub-list for extension type_name
+	104, // [104:104] is the sub-list for extension extendee
+	0,   // [0:104] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6664,6 +6691,7 @@ func file_tombola_v1_ledger_proto_init() {
 	}
 	file_tombola_v1_fund_proto_init()
 	file_tombola_v1_docket_proto_init()
+	file_tombola_v1_ingest_proto_init()
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}

@@ -9,6 +9,7 @@ import (
 	"reflect"
 
 	"github.com/tombola-live/tombola/internal/gateway"
+	"github.com/tombola-live/tombola/internal/ingestnode"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/worker"
 )
@@ -16,11 +17,12 @@ import (
 // A File holds every role's settings. A node reads the section of its own role; a referee reads Worker.
 type File struct {
 	// Ops is the address of the private port, or empty for none.
-	Ops     string         `yaml:"ops"`
-	Log     Log            `yaml:"log"`
-	Ledger  ledger.Config  `yaml:"ledger"`
-	Gateway gateway.Config `yaml:"gateway"`
-	Worker  worker.Config  `yaml:"worker"`
+	Ops     string            `yaml:"ops"`
+	Log     Log               `yaml:"log"`
+	Ledger  ledger.Config     `yaml:"ledger"`
+	Gateway gateway.Config    `yaml:"gateway"`
+	Ingest  ingestnode.Config `yaml:"ingest"`
+	Worker  worker.Config     `yaml:"worker"`
 }
 
 // Defaults returns the settings of a node that has no file.
@@ -30,6 +32,7 @@ func Defaults() *File {
 		Log:     Log{Level: "info", Format: "text"},
 		Ledger:  ledger.Defaults(),
 		Gateway: gateway.Defaults(),
+		Ingest:  ingestnode.Defaults(),
 		Worker:  worker.Defaults(),
 	}
 }
@@ -59,6 +62,7 @@ func (f *File) anchor(dir string) {
 	for _, path := range []*string{
 		&f.Ledger.Network, &f.Ledger.Key, &f.Ledger.NetworkKey, &f.Ledger.Dir, &f.Ledger.Archive, &f.Ledger.ChangeLog,
 		&f.Gateway.Network, &f.Gateway.Key, &f.Gateway.Dir, &f.Gateway.TLSCert, &f.Gateway.TLSKey,
+		&f.Ingest.Network, &f.Ingest.Key, &f.Ingest.TLSCert, &f.Ingest.TLSKey,
 		&f.Worker.Network, &f.Worker.Key, &f.Worker.Dir,
 	} {
 		if *path != "" && !filepath.IsAbs(*path) {

@@ -39,7 +39,7 @@ func (m *Machine) Channels(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (*
 	var channels []*pb.Channel
 	reply, err := read(m, func() (_ *pb.ListChannelsResponse, err error) {
 		channels, err = m.channelsFor(caller, r)
-		return &pb.ListChannelsResponse{Gateways: m.gatewaysNamed(m.present)}, err
+		return &pb.ListChannelsResponse{Gateways: m.gatewaysNamed(m.present), Ingests: m.listedIngests()}, err
 	})
 	if err != nil {
 		return nil, err

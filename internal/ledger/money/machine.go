@@ -69,6 +69,8 @@ type state struct {
 	active  int
 	revoked map[holder]*pb.Holder
 	engines map[string]*pb.Engine
+	// ingests holds records that never change in place.
+	ingests map[string]*pb.Ingest
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -103,6 +105,7 @@ func newState() state {
 		gateways:  map[string]*gateway{},
 		revoked:   map[holder]*pb.Holder{},
 		engines:   map[string]*pb.Engine{},
+		ingests:   map[string]*pb.Ingest{},
 		convicts:  map[string]*moneyv1.Convict{},
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
@@ -279,6 +282,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.release(c.ReleaseWithdrawals)
 	case *moneyv1.Command_StartRun:
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
+	case *moneyv1.Command_ListIngest:
+		return nil, s.listIngest(c.ListIngest)
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:

@@ -215,6 +215,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, RoundUnixMs: m.roundUnixMs,
 			RestoredUnixMs: m.lineage.Present.RestoredUnixMs, WithdrawalsHeld: m.lineage.WithdrawalsHeld,
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
+			Ingests:  m.listedIngests(),
 			Revoked:  m.allRevoked(),
 			Engines:  m.allEngines(),
 			Fund:     m.fund.Fund,

@@ -43,6 +43,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 	if m.format >= version6 {
 		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
+		live.Ingests = m.allIngests()
 	}
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
@@ -163,6 +164,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
+	for _, record := range snap.Ingests {
+		s.ingests[record.Name] = record
+	}
 	s.firstEnds, s.forgottenVersion, s.feed.version = snap.FirstEnds, snap.ForgottenVersion, max(s.feed.version, snap.ForgottenVersion)
 	for _, f := range snap.Forgetting {
 		s.forgetting[f.Name] = f.Below

@@ -70,6 +70,7 @@ type Command struct {
 	//	*Command_ReviewRefunds
 	//	*Command_CreateSigningKey
 	//	*Command_RevokeSigningKey
+	//	*Command_ListIngest
 	//	*Command_RaiseVersion
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -445,6 +446,15 @@ func (x *Command) GetRevokeSigningKey() *v1.RevokeSigningKeyRequest {
 	return nil
 }
 
+func (x *Command) GetListIngest() *v1.Ingest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_ListIngest); ok {
+			return x.ListIngest
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseVersion() *v1.RaiseVersionRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_RaiseVersion); ok {
@@ -598,6 +608,10 @@ type Command_RevokeSigningKey struct {
 	RevokeSigningKey *v1.RevokeSigningKeyRequest `protobuf:"bytes,81,opt,name=revoke_signing_key,json=revokeSigningKey,proto3,oneof"`
 }
 
+type Command_ListIngest struct {
+	ListIngest *v1.Ingest `protobuf:"bytes,110,opt,name=list_ingest,json=listIngest,proto3,oneof"`
+}
+
 type Command_RaiseVersion struct {
 	// It is the first command of the version that it names.
 	RaiseVersion *v1.RaiseVersionRequest `protobuf:"bytes,90,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
@@ -668,6 +682,8 @@ func (*Command_ReviewRefunds) isCommand_Change() {}
 func (*Command_CreateSigningKey) isCommand_Change() {}
 
 func (*Command_RevokeSigningKey) isCommand_Change() {}
+
+func (*Command_ListIngest) isCommand_Change() {}
 
 func (*Command_RaiseVersion) isCommand_Change() {}
 
@@ -1105,9 +1121,10 @@ type Snapshot struct {
 	// The newest version of a record that is forgotten.
 	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
 	// Since version 6.
-	Fund          *v1.Fund  `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
-	History       *History  `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
-	Recovery      *Recovery `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Fund          *v1.Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	History       *History     `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Recovery      *Recovery    `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ingests       []*v1.Ingest `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1337,13 @@ func (x *Snapshot) GetHistory() *History {
 func (x *Snapshot) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
+	}
+	return nil
+}
+
+func (x *Snapshot) GetIngests() []*v1.Ingest {
+	if x != nil {
+		return x.Ingests
 	}
 	return nil
 }
@@ -2244,7 +2268,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xde\x12\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\x95\x13\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2289,7 +2313,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"updateFund\x12I\n" +
 	"\x0ereview_refunds\x18= \x01(\v2 .tombola.v1.ReviewRefundsRequestH\x00R\rreviewRefunds\x12S\n" +
 	"\x12create_signing_key\x18P \x01(\v2#.tombola.v1.CreateSigningKeyRequestH\x00R\x10createSigningKey\x12S\n" +
-	"\x12revoke_signing_key\x18Q \x01(\v2#.tombola.v1.RevokeSigningKeyRequestH\x00R\x10revokeSigningKey\x12F\n" +
+	"\x12revoke_signing_key\x18Q \x01(\v2#.tombola.v1.RevokeSigningKeyRequestH\x00R\x10revokeSigningKey\x125\n" +
+	"\vlist_ingest\x18n \x01(\v2\x12.tombola.v1.IngestH\x00R\n" +
+	"listIngest\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersionB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
@@ -2317,7 +2343,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf7\b\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xa5\t\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2348,7 +2374,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x11forgotten_version\x18  \x01(\x04R\x10forgottenVersion\x12$\n" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x123\n" +
 	"\ahistory\x182 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x126\n" +
-	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\"\xac\x06\n" +
+	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\x12,\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2486,26 +2513,27 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.ReviewRefundsRequest)(nil),      // 47: tombola.v1.ReviewRefundsRequest
 	(*v1.CreateSigningKeyRequest)(nil),   // 48: tombola.v1.CreateSigningKeyRequest
 	(*v1.RevokeSigningKeyRequest)(nil),   // 49: tombola.v1.RevokeSigningKeyRequest
-	(*v1.RaiseVersionRequest)(nil),       // 50: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 51: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 52: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 53: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 54: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 55: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 56: tombola.v1.Fund
-	(*History)(nil),                      // 57: tombola.money.v1.History
-	(*Recovery)(nil),                     // 58: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 59: tombola.v1.Life
-	(*v1.Change)(nil),                    // 60: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 61: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 62: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 63: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 64: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 65: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 66: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 67: tombola.v1.Day
-	(*v1.Book)(nil),                      // 68: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 69: tombola.v1.LastChange
+	(*v1.Ingest)(nil),                    // 50: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 51: tombola.v1.RaiseVersionRequest
+	(*Replay)(nil),                       // 52: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 53: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 54: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 55: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 56: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 57: tombola.v1.Fund
+	(*History)(nil),                      // 58: tombola.money.v1.History
+	(*Recovery)(nil),                     // 59: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 60: tombola.v1.Life
+	(*v1.Change)(nil),                    // 61: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 62: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 63: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 64: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 65: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 66: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 67: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 68: tombola.v1.Day
+	(*v1.Book)(nil),                      // 69: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 70: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2542,55 +2570,57 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	47, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
 	48, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
 	49, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	50, // 34: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	2,  // 35: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	51, // 36: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	52, // 37: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	53, // 38: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	54, // 39: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	22, // 40: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	11, // 41: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	12, // 42: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	13, // 43: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	14, // 44: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	15, // 45: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	34, // 46: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	16, // 47: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	23, // 48: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	55, // 49: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	10, // 50: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	16, // 51: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	9,  // 52: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 53: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	56, // 54: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	57, // 55: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	58, // 56: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	59, // 57: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	59, // 58: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	18, // 59: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	15, // 60: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 61: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	60, // 62: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	20, // 63: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	61, // 64: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	62, // 65: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 66: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	63, // 67: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	64, // 68: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	65, // 69: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 70: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	66, // 71: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	67, // 72: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 73: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	68, // 74: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 75: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	69, // 76: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 77: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	50, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	51, // 35: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	2,  // 36: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	52, // 37: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	53, // 38: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	54, // 39: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	55, // 40: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	22, // 41: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	11, // 42: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	12, // 43: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	13, // 44: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	14, // 45: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	15, // 46: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	34, // 47: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	16, // 48: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	23, // 49: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	56, // 50: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	10, // 51: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	16, // 52: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	9,  // 53: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 54: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	57, // 55: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	58, // 56: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	59, // 57: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	50, // 58: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	60, // 59: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	60, // 60: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	18, // 61: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	15, // 62: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	19, // 63: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	61, // 64: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	20, // 65: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	62, // 66: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	63, // 67: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	28, // 68: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	64, // 69: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	65, // 70: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	66, // 71: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	38, // 72: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	67, // 73: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	68, // 74: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	21, // 75: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	69, // 76: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	17, // 77: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	70, // 78: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	35, // 79: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2633,6 +2663,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_ReviewRefunds)(nil),
 		(*Command_CreateSigningKey)(nil),
 		(*Command_RevokeSigningKey)(nil),
+		(*Command_ListIngest)(nil),
 		(*Command_RaiseVersion)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}

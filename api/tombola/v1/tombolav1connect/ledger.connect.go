@@ -144,6 +144,9 @@ const (
 	// LedgerServiceReleaseWithdrawalsProcedure is the fully-qualified name of the LedgerService's
 	// ReleaseWithdrawals RPC.
 	LedgerServiceReleaseWithdrawalsProcedure = "/tombola.v1.LedgerService/ReleaseWithdrawals"
+	// LedgerServiceJoinIngestProcedure is the fully-qualified name of the LedgerService's JoinIngest
+	// RPC.
+	LedgerServiceJoinIngestProcedure = "/tombola.v1.LedgerService/JoinIngest"
 )
 
 // LedgerServiceClient is a client for the tombola.v1.LedgerService service.
@@ -240,6 +243,8 @@ type LedgerServiceClient interface {
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
 	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
+	// Lists an ingest process, and tells it the gateways. Each calls it every second.
+	JoinIngest(context.Context, *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the tombola.v1.LedgerService service. By default,
@@ -505,6 +510,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("ReleaseWithdrawals")),
 			connect.WithClientOptions(opts...),
 		),
+		joinIngest: connect.NewClient[v1.JoinIngestRequest, v1.JoinIngestResponse](
+			httpClient,
+			baseURL+LedgerServiceJoinIngestProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("JoinIngest")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -552,6 +563,7 @@ type ledgerServiceClient struct {
 	raiseVersion       *connect.Client[v1.RaiseVersionRequest, v1.Versions]
 	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	releaseWithdrawals *connect.Client[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse]
+	joinIngest         *connect.Client[v1.JoinIngestRequest, v1.JoinIngestResponse]
 }
 
 // CreateAccount calls tombola.v1.LedgerService.CreateAccount.
@@ -932,6 +944,15 @@ func (c *ledgerServiceClient) ReleaseWithdrawals(ctx context.Context, req *v1.Re
 	return nil, err
 }
 
+// JoinIngest calls tombola.v1.LedgerService.JoinIngest.
+func (c *ledgerServiceClient) JoinIngest(ctx context.Context, req *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error) {
+	response, err := c.joinIngest.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LedgerServiceHandler is an implementation of the tombola.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Admin.
@@ -1026,6 +1047,8 @@ type LedgerServiceHandler interface {
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
 	// Admin, after a restore. Until then nothing is withdrawn or forfeited, and if entries may be missing no book is sold.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
+	// Lists an ingest process, and tells it the gateways. Each calls it every second.
+	JoinIngest(context.Context, *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1287,6 +1310,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("ReleaseWithdrawals")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceJoinIngestHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceJoinIngestProcedure,
+		svc.JoinIngest,
+		connect.WithSchema(ledgerServiceMethods.ByName("JoinIngest")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceCreateAccountProcedure:
@@ -1373,6 +1402,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
 		case LedgerServiceReleaseWithdrawalsProcedure:
 			ledgerServiceReleaseWithdrawalsHandler.ServeHTTP(w, r)
+		case LedgerServiceJoinIngestProcedure:
+			ledgerServiceJoinIngestHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1548,4 +1579,8 @@ func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupReque
 
 func (UnimplementedLedgerServiceHandler) ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ReleaseWithdrawals is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) JoinIngest(context.Context, *v1.JoinIngestRequest) (*v1.JoinIngestResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.JoinIngest is not implemented"))
 }

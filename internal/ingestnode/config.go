@@ -1,0 +1,101 @@
+package ingestnode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/transport/certfile"
+)
+
+const leastMemoryMB = 128
+
+// Config is an ingest process's settings.
+type Config struct {
+	// Network is the path of the network file.
+	Network string `yaml:"network"`
+	// Key is the path of the process's key file.
+	Key string `yaml:"key"`
+	// RTMP, RTMPS and SRT are the addresses for encoders. Empty turns one off.
+	RTMP  string `yaml:"rtmp"`
+	RTMPS string `yaml:"rtmps"`
+	SRT   string `yaml:"srt"`
+	// TLSCert and TLSKey are the paths of RTMPS's certificate chain and private key, in PEM.
+	TLSCert string `yaml:"tls_cert"`
+	TLSKey  string `yaml:"tls_key"`
+	// Host is the name at which encoders reach those ports. Channels' URLs have it. Empty means the host that they listen on.
+	Host string `yaml:"host"`
+	// MemoryMB bounds the process. 0 means an eighth of the machine's.
+	MemoryMB int `yaml:"memory_mb"`
+
+	// Ready is called once the process can serve.
+	Ready func() `yaml:"-"`
+	// Health is given a check of whether it still can.
+	Health func(check func() error) `yaml:"-"`
+}
+
+// Defaults returns the settings of an ingest process on loopback.
+func Defaults() Config {
+	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890"}
+}
+
+// complete checks the settings, and fills in those that follow from others.
+func (c *Config) complete() error {
+	listening := cmp.Or(c.RTMP, c.RTMPS, c.SRT)
+	switch {
+	case listening == "":
+		return errors.New("ingest.rtmp, ingest.rtmps and ingest.srt are all empty; give one an address such as 0.0.0.0:1935")
+	case c.RTMPS == "" && c.TLSCert+c.TLSKey != "":
+		return errors.New("ingest.tls_cert and ingest.tls_key are for ingest.rtmps, which is not set; give it an address such as 0.0.0.0:1936")
+	case c.RTMPS != "" && (c.TLSCert == "" || c.TLSKey == ""):
+		return errors.New("ingest.rtmps needs a certificate; set ingest.tls_cert and ingest.tls_key to its PEM files")
+	}
+	if c.Host == "" {
+		host, _, err := net.SplitHostPort(listening)
+		if err != nil {
+			return fmt.Errorf("an address for encoders must be a host:port: %w", err)
+		}
+		c.Host = host
+	}
+	if c.Host == "" || net.ParseIP(c.Host).IsUnspecified() {
+		return fmt.Errorf("encoders cannot dial %q; set ingest.host to this machine's name", c.Host)
+	}
+	if err := ports.CheckHost("ingest.host", c.Host); err != nil {
+		return err
+	}
+	return c.completeMemory()
+}
+
+func (c *Config) completeMemory() error {
+	if c.MemoryMB == 0 {
+		machine, err := budget.MachineMB()
+		if err != nil {
+			return fmt.Errorf("this machine's memory is not known; set ingest.memory_mb: %w", err)
+		}
+		c.MemoryMB = max(machine/8, leastMemoryMB)
+	}
+	if c.MemoryMB < leastMemoryMB {
+		return fmt.Errorf("ingest.memory_mb must be at least %d, or 0 for an eighth of this machine's memory", leastMemoryMB)
+	}
+	return nil
+}
+
+// listen binds the ports.
+func (c *Config) listen() (_ *ports.Ports, err error) {
+	wanted := ports.Config{Section: "ingest", RTMP: c.RTMP, RTMPS: c.RTMPS, SRT: c.SRT}
+	if c.RTMPS != "" {
+		if wanted.TLS, err = certfile.Load("ingest", c.TLSCert, c.TLSKey); err != nil {
+			return nil, err
+		}
+	}
+	return ports.Listen(wanted)
+}
+
+// record is what the ledger lists of the process.
+func (c *Config) record() *v1.Ingest {
+	return &v1.Ingest{Host: c.Host, RtmpPort: ports.Number(c.RTMP), RtmpsPort: ports.Number(c.RTMPS), SrtPort: ports.Number(c.SRT)}
+}
