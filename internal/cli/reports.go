@@ -17,6 +17,13 @@ type healthResult manage.Health
 
 func (r healthResult) Print(w io.Writer) {
 	lines(w, "Channel", r.Channel, "State", r.State, "Gateway", r.Gateway, "No answer from", strings.Join(r.Silent, ","))
+	for _, e := range r.Encoders {
+		label := "Standby"
+		if e.OnAir {
+			label = "On air"
+		}
+		lines(w, label, fmt.Sprintf("%s encoder, by %s from %s", e.Role, strings.ToUpper(e.Protocol), e.Remote))
+	}
 	if f := r.Feed; f != nil {
 		lines(w, "Input", fmt.Sprintf("%dx%d, %g frames a second, %d kbit/s, %s", f.Width, f.Height, f.FrameRate, f.Kbps, f.Codecs),
 			"Level", f.Level, "Last minute", fmt.Sprintf("%d segments, of which %d gaps", f.Segments, f.Gaps))

@@ -103,7 +103,11 @@ func (r *reporter) tick(paused bool) (reports []*pb.EncoderReport, running bool)
 	for _, encoders := range r.encoders {
 		for _, e := range encoders {
 			e.measure(paused)
-			if b := e.broadcast; b.Number() != 0 || b.standby.active.Load() {
+			onAir := e.broadcast.Number() != 0
+			if onAir {
+				e.watch = standby.Watch{}
+			}
+			if onAir || e.broadcast.standby.active.Load() {
 				reports = append(reports, e.report())
 			}
 		}

@@ -20,6 +20,17 @@ type Channel struct {
 	// Frames is nil unless a stream was cut into segments here in the last 10 minutes.
 	Frames *Frames `json:"frames,omitempty"`
 	Drops  []Drop  `json:"dropped,omitempty"`
+	// Encoders are the whole network's.
+	Encoders []Encoder `json:"encoders,omitempty"`
+}
+
+// An Encoder is connected by RTMP or SRT.
+type Encoder struct {
+	Role     string `json:"role" enum:"primary,backup" doc:"By the URL that it uses."`
+	OnAir    bool   `json:"on_air" doc:"Otherwise it is a standby."`
+	Protocol string `json:"protocol" enum:"rtmp,srt"`
+	Remote   string `json:"remote" doc:"Its address."`
+	SilentMs uint32 `json:"silent_ms" doc:"Since its last frame, in steps of 250."`
 }
 
 // Frames counts a channel's frames, from when its input last began after a pause of 10 minutes.

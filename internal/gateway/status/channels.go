@@ -2,6 +2,7 @@ package status
 
 import (
 	"container/list"
+	"context"
 	"log/slog"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -96,6 +98,8 @@ type channel struct {
 // Its zero value is ready, and any goroutine may call it.
 type Channels struct {
 	Troubles ingest.Troubles
+	// AskEncoders, if set, reaches the playlist groups' leaders, and gives up by itself.
+	AskEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
 
 	mu       sync.Mutex
 	channels map[string]*channel

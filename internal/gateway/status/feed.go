@@ -29,6 +29,7 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	}
 	health.Feed = c.feed(recent, paused, now)
 	health.Frames, health.Drops = c.frames(name, now)
+	health.Encoders = c.encoders(name)
 	return health
 }
 

@@ -22,7 +22,7 @@ const (
 	publisherLostAfter = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
 	HoldFor = time.Minute
-	// SteadyAfter is how long the primary must have sent without a Pause to take the channel back.
+	// SteadyAfter is how long the primary and its process must have run without a Pause to take the channel back.
 	SteadyAfter = 20 * time.Second
 	// Pause is the shortest break in frames, or in the leader's answers, that counts as one.
 	Pause = time.Second
@@ -77,16 +77,18 @@ type Watch struct {
 	broadcast, pulse uint64
 	// answered is when the last status came, and changed when one last had a new pulse.
 	answered, changed time.Time
-	// graceUntil is the end of the outageGrace.
-	graceUntil time.Time
+	// inTouch is since when they have come without a Pause, and graceUntil the end of the outageGrace.
+	inTouch, graceUntil time.Time
 }
 
 // Observe takes each status as it comes, and returns nil while the standby should stay one.
 // A lack of pulses counts only while statuses keep coming, so an outage that both processes share is no silence.
 func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	first := w.answered.IsZero()
-	if !first && now.Sub(w.answered) >= Pause {
-		w.graceUntil = now.Add(outageGrace)
+	if first {
+		w.inTouch = now
+	} else if now.Sub(w.answered) >= Pause {
+		w.inTouch, w.graceUntil = now, now.Add(outageGrace)
 	}
 	if first || s.Broadcast != w.broadcast || s.Pulse != w.pulse {
 		w.broadcast, w.pulse, w.changed = s.Broadcast, s.Pulse, now
@@ -99,7 +101,7 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		return nil
 	case s.Over || lost || ms(s.SilentMs) >= SilentAfter:
 		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
-	case s.Backup && !e.Backup && e.Steady >= SteadyAfter:
+	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= SteadyAfter:
 		return &Cue{Reason: playlist.Failback, Replaces: s.Broadcast}
 	}
 	return nil
