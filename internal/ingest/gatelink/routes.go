@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,8 @@ type Client struct {
 	http *http.Client
 	// ownRoute takes the place of a channel's name in calls that are about the whole process.
 	ownRoute string
+	// reportsTo is the name of the gateway that gets the next report of encoders.
+	reportsTo atomic.Value
 
 	mu      sync.Mutex
 	targets []Target

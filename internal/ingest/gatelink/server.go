@@ -61,6 +61,7 @@ func (s *Server) Handler(next http.Handler) http.Handler {
 	serve(s, link, callWelcome, noAnswer(s.Gateway.Welcome))
 	serve(s, link, callHealth, noAnswer(s.mergeHealth))
 	serve(s, link, callCheckIn, s.checkIn)
+	link.HandleFunc("POST "+pathReports, s.serveReports)
 
 	mux := http.NewServeMux()
 	mux.Handle("/", next)

@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -21,7 +22,8 @@ const (
 	reportTimeout = 500 * time.Millisecond
 )
 
-// ReportEncoders gives each report to its group's leader, and returns the answers that come in time. It fails if none does.
+// ReportEncoders gives each report to its group's leader, and returns the answers that come in time.
+// If any does not, it returns ErrUnavailable with the rest.
 func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*pb.AirStatuses, error) {
 	byGroup := map[*remote][]*pb.EncoderReport{}
 	for _, report := range all.Reports {
@@ -29,9 +31,11 @@ func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*p
 		byGroup[g] = append(byGroup[g], report)
 	}
 	answers, asked := make(chan []*pb.AirStatus, len(byGroup)+len(all.Reports)/maxReports), 0
+	var leaderless error
 	for g, reports := range byGroup {
 		leader := g.following.Load()
 		if leader == nil {
+			leaderless = ErrUnavailable
 			continue
 		}
 		for part := range slices.Chunk(reports, maxReports) {
@@ -46,18 +50,20 @@ func (c *Client) ReportEncoders(ctx context.Context, all *pb.EncoderReports) (*p
 			asked++
 		}
 	}
-	return gatherStatuses(ctx, answers, asked)
+	statuses, err := gatherStatuses(ctx, answers, asked)
+	return statuses, cmp.Or(err, leaderless)
 }
 
-func gatherStatuses(ctx context.Context, answers <-chan []*pb.AirStatus, asked int) (*pb.AirStatuses, error) {
+func gatherStatuses(ctx context.Context, answers <-chan []*pb.AirStatus, asked int) (all *pb.AirStatuses, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	all, err := new(pb.AirStatuses), ErrUnavailable
+	all = new(pb.AirStatuses)
 	for range asked {
 		select {
 		case statuses := <-answers:
-			all.Statuses, err = append(all.Statuses, statuses...), nil
+			all.Statuses = append(all.Statuses, statuses...)
 		case <-ctx.Done():
+			err = ErrUnavailable
 		}
 	}
 	return all, err
