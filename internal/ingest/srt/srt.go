@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -51,6 +52,9 @@ type Listener struct {
 	gosrt.Listener
 	log      *eavesdropper
 	relapses relapses
+	routes   routes
+	// relay is set once a successor has the port.
+	relay atomic.Pointer[net.Conn]
 }
 
 // Listen binds a UDP address.
@@ -67,16 +71,38 @@ func Listen(address string) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}
-	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}}, nil
+	l := &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}, routes: routes{all: map[*route]struct{}{}}}
+	// gosrt binds as one that shares the port, which a predecessor's callers need. A second process must not, or it would take every packet.
+	if err := sharePort(l.socket(), false); err != nil {
+		l.Close()
+		return nil, fmt.Errorf("SRT on %s: %w", address, err)
+	}
+	return l, nil
 }
+
+// Close drops the callers and frees the port.
+func (l *Listener) Close() {
+	l.Listener.Close()
+	if relay := l.relay.Load(); relay != nil {
+		(*relay).Close()
+	}
+}
+
+func (l *Listener) socket() syscall.RawConn { return l.log.replies.socket }
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
 // holds under 100 packets. SRT repairs a loss only when a later packet shows it, so never the last.
 func widenSocket(socket syscall.RawConn) error {
+	return setOption(socket, syscall.SO_RCVBUF, socketBytes)
+}
+
+func setOption(socket syscall.RawConn, option, value int) error {
+	return control(socket, func(fd int) error { return syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, option, value) })
+}
+
+func control(socket syscall.RawConn, call func(fd int) error) error {
 	var refusal error
-	err := socket.Control(func(fd uintptr) {
-		refusal = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, socketBytes)
-	})
+	err := socket.Control(func(fd uintptr) { refusal = call(int(fd)) })
 	return errors.Join(err, refusal)
 }
 
@@ -132,6 +158,8 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	defer peer.Leave()
+	way := listener.routes.add(request, listener.Addr())
+	defer listener.routes.remove(way)
 	// gosrt checks neither options nor a passphrase in version 4, and then panics at some packets, where nothing can recover.
 	if request.Version() != 5 {
 		reject(errVersion)
@@ -158,7 +186,7 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	peer.Trust()
-	b, err := read(ctx, s, listener, request, r)
+	b, err := read(ctx, s, listener, request, way, r)
 	if err != nil {
 		listener.relapses.note(r.Channel, err)
 		s.TurnAway(r, err)
@@ -168,7 +196,7 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 }
 
 // read accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
-func read(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest, r ingest.Request) (*ingest.Broadcast, error) {
+func read(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest, way *route, r ingest.Request) (*ingest.Broadcast, error) {
 	var conn gosrt.Conn
 	answer, forget := listener.log.replies.expect(request)
 	defer forget()
@@ -177,6 +205,7 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	}
 	defer conn.Close()
 	answer.from.Store(conn.LocalAddr())
+	listener.routes.setLocal(way, conn.LocalAddr())
 	pieces := make(chan []byte, backlog)
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -297,6 +326,8 @@ type eavesdropper struct {
 	replies    replies
 	// deafUntil, once set, holds up every data packet, so that no more are acknowledged.
 	deafUntil atomic.Pointer[<-chan struct{}]
+	// onNextPacket, if set, is called once on the library's goroutine that sorts packets.
+	onNextPacket atomic.Pointer[func()]
 }
 
 // Print hears of a shutdown on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
@@ -305,6 +336,9 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 	const keepAlive = "control:recv:keepalive:dump"
 	if deaf := g.deafUntil.Load(); deaf != nil && topic == "data:recv:dump" {
 		<-*deaf
+	}
+	if topic == "packet:recv:dump" && g.onNextPacket.Load() != nil {
+		(*g.onNextPacket.Swap(nil))()
 	}
 	if topic != ack && topic != ackAck && topic != shutdown && topic != keepAlive {
 		g.overhear(topic, message)
