@@ -173,6 +173,13 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/gateway/pipeline/billing.go", Old: "listed, others)", New: "listed[:0], others)"},
 		{File: "internal/ledger/money/fund.go", Old: "a.Owed += b.Prize", New: "a.Owed += 2 * b.Prize"},
 	},
+}, {
+	"P12 a gateway trusts its own copy of who may watch", "private",
+	[]string{"P12, what was listed in private is not served without a token", "P12, no expired, forged, revoked or foreign token opens it"},
+	[]mutant.Edit{
+		{File: "internal/gateway/viewers/request.go", Old: "if !a.Public && !r.HasToken() {", New: "if false {"},
+		{File: "internal/gateway/playauth/playauth.go", Old: " && access.Version >= view.Access.Version", New: ""},
+	},
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
@@ -199,7 +206,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-		"paid-gaps": "", "fund-drain": "", "verdict-passed-on": "P7",
+		"paid-gaps": "", "fund-drain": "", "private": "P12", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

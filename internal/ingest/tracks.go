@@ -24,7 +24,12 @@ func (b *Broadcast) tracksOnAir() (video, audio bool) {
 		defer cancel()
 		return finder.TracksOnAir(ctx)
 	}
-	view := b.server.ReadPlaylist(b.ctx, b.channel, tracksWait)
+	return b.server.TracksOnAir(b.ctx, b.channel)
+}
+
+// TracksOnAir reads them from a channel's playlist.
+func (s *Server) TracksOnAir(ctx context.Context, channel string) (video, audio bool) {
+	view := s.ReadPlaylist(ctx, channel, tracksWait)
 	if view == nil || view.Ended {
 		return false, false
 	}

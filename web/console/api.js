@@ -80,3 +80,6 @@ export async function enter() {
 
 /** @param {string} path */
 export const get = (path) => call("GET", path, localStorage.getItem(stored) ?? "");
+
+/** @param {string} path */
+export const post = (path) => call("POST", path, localStorage.getItem(stored) ?? "");

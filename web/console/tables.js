@@ -1,6 +1,7 @@
 // What each table shows. The server searches, sorts and pages them, by the keys given here.
 /** @import { Overview, Row } from "./api.js" */
 /** @import { Child } from "./dom.js" */
+import { post } from "./api.js";
 import { html } from "./dom.js";
 import { decimal, duration, unknown, wait, whole } from "./format.js";
 
@@ -49,7 +50,33 @@ const operator = { title: "Operator", sort: "operator", cell: (r) => link("opera
 export function watch(r, o) {
   if (!/^https?:\/\//i.test(o.watch)) return "";
   const href = `${o.watch.replace(/\/$/, "")}/watch/${encodeURIComponent(r.name)}#key=${o.network}`;
+  if (r.private) return html("a", { href, "data-private": r.name }, "Watch private ↗");
   return html("a", { href, target: "_blank", rel: "noreferrer" }, "Watch ↗");
+}
+
+// A refresh reuses links for other rows, so none has a listener of its own.
+addEventListener("click", (click) => {
+  const { target } = click;
+  if (!(target instanceof HTMLAnchorElement && target.dataset.private)) return;
+  click.preventDefault();
+  watchWithToken(new URL(target.href), target.dataset.private);
+});
+
+/**
+ * The tab opens before the token has come, since a browser lets only a click open one.
+ * @param {URL} page
+ * @param {string} channel
+ */
+async function watchWithToken(page, channel) {
+  const tab = open();
+  if (!tab) return;
+  tab.opener = null;
+  try {
+    page.searchParams.set("token", await post(`channels/${encodeURIComponent(channel)}/token`));
+    tab.location.href = page.href;
+  } catch (error) {
+    tab.document.body.textContent = /** @type {Error} */ (error).message;
+  }
 }
 
 /** @type {Column["cell"]} */

@@ -26,6 +26,7 @@ func (c *Console) handler() http.Handler {
 	mux.HandleFunc("GET /api/overview", c.auth.requireSession(c.serveOverview))
 	mux.HandleFunc("GET /api/tables/{name}", c.auth.requireSession(c.serveTable))
 	mux.HandleFunc("GET /api/channels/{name}", c.auth.requireSession(c.serveChannel))
+	mux.HandleFunc("POST /api/channels/{name}/token", c.auth.requireSession(c.serveToken))
 	return c.auth.guard(mux)
 }
 

@@ -67,6 +67,7 @@ type Channel struct {
 	Trouble *vitals.Trouble `json:"trouble"`
 	// Silent says that it is live to viewers, but that its encoder has sent nothing for 12 s.
 	Silent    bool `json:"silent"`
+	Private   bool `json:"private"`
 	Suspended bool `json:"suspended"`
 	// StallMs is how far its uplink has lately fallen behind, if by a second or more.
 	StallMs int64 `json:"stall_ms"`

@@ -70,6 +70,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 		s.Channels = append(s.Channels, Channel{
 			Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
 			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account], order: orderOf(c, p.Ladder), lostMs: p.LostMs,
+			Private: c.Settings.GetPrivate(),
 		})
 		if p.Live {
 			s.Totals.Live++

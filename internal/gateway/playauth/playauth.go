@@ -52,7 +52,7 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 			return refusalOf(err)
 		}
 	}
-	if access, err = g.refreshed(ctx, subject.Channel, refreshLimit); err != nil {
+	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
 		return err
 	}
 	return refusalOf(judge(access, subject, token))
@@ -63,15 +63,17 @@ func (g Gate) withoutToken(ctx context.Context, channel string) error {
 	if !g.Registry.Access(channel).Private {
 		return nil
 	}
-	if access, err := g.refreshed(ctx, channel, recheckLimit); err != nil || access.Private {
-		return viewers.ErrNoToken
+	ctx, cancel := context.WithTimeout(ctx, recheckLimit)
+	defer cancel()
+	if view, err := g.Current(ctx, channel); err == nil && view != nil && !view.Access.Private {
+		return nil
 	}
-	return nil
+	return viewers.ErrNoToken
 }
 
 // refreshed returns what the money group says after the call.
-func (g Gate) refreshed(ctx context.Context, channel string, limit time.Duration) (registry.Access, error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+func (g Gate) refreshed(ctx context.Context, channel string) (registry.Access, error) {
+	ctx, cancel := context.WithTimeout(ctx, refreshLimit)
 	defer cancel()
 	defer g.Registry.Want(channel)()
 	if !g.Registry.Confirm(ctx) || !g.Registry.Knows(channel) {

@@ -3,6 +3,7 @@ package httppush
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -37,7 +38,7 @@ func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
-		push.PathRoom: s.pushRoom,
+		push.PathRoom: s.pushRoom, push.PathTracks: s.pushTracks,
 	} {
 		mux.HandleFunc("POST "+path, handler)
 	}
@@ -77,6 +78,18 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.pushClock(w, r)
+}
+
+func (s *server) pushTracks(w http.ResponseWriter, r *http.Request) {
+	from, err := s.authorizePush(w, r)
+	if err != nil {
+		s.refuse(w, err)
+		return
+	}
+	var tracks push.Tracks
+	tracks.Video, tracks.Audio = s.TracksOnAir(r.Context(), from.Channel)
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(tracks) // It fails only if the publisher has left.
 }
 
 func (s *server) showClock(w http.ResponseWriter) {

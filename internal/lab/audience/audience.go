@@ -53,6 +53,8 @@ type audience struct {
 	push      *http.Client
 	poison    scenario.Poison
 	witnesses sync.WaitGroup
+	// tokens has one for each channel that turns private, by name.
+	tokens map[string]string
 	// inCrowd says that this is the audience of one player of the crowd.
 	inCrowd bool
 }
@@ -72,6 +74,9 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer, faults: faultsOf(cfg.Plan, n.Name)})
+	}
+	if err := a.getTokens(ctx); err != nil {
+		return err
 	}
 	var broadcasters []*broadcaster
 	var encoders []*encoder
@@ -110,6 +115,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for i := cfg.Shard; i < cfg.Plan.Scenario.Viewers.Crowd; i += cfg.Shards {
 		actors.Go(func() { a.joinCrowd(ctx, i) })
+	}
+	for i := cfg.Shard; i < len(cfg.Plan.Channels); i += cfg.Shards {
+		if c := &cfg.Plan.Channels[i]; a.turnsPrivate(c) {
+			actors.Go(func() { a.intrude(ctx, c) })
+		}
 	}
 	actors.Wait()
 	a.witnesses.Wait()

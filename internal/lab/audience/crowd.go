@@ -14,7 +14,7 @@ func (a *audience) joinCrowd(ctx context.Context, index int) {
 	if !a.Clock.Sleep(ctx, scenario.Seconds(a.Plan.Scenario.Viewers.CrowdFromS)+time.Duration(random.Int64N(int64(4*c.Period)))) {
 		return
 	}
-	own := &audience{Config: a.Config, ladder: a.ladder, inCrowd: true}
+	own := &audience{Config: a.Config, ladder: a.ladder, tokens: a.tokens, inCrowd: true}
 	for _, shared := range a.gateways {
 		own.gateways = append(own.gateways, &origin{address: shared.address, dialer: shared.dialer})
 	}

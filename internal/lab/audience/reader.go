@@ -35,7 +35,7 @@ type reader struct {
 
 func (a *audience) newReader(viewer uint32, c *scenario.Channel, rendition int) *reader {
 	return &reader{
-		audience: a, channel: c, path: "/hls/" + c.Name + "/" + a.ladder[rendition].Name,
+		audience: a, channel: c, path: folderOf(c.Name, a.tokens[c.Name]) + a.ladder[rendition].Name,
 		request: record.Request{Viewer: viewer, Channel: uint32(c.Index), Rendition: uint8(rendition)},
 	}
 }
@@ -100,7 +100,7 @@ func (r *reader) fetch(entry record.Entry, within time.Duration) (status int) {
 // fetchProof leaves it to the caller to record the request.
 func (r *reader) fetchProof(entry record.Entry, within time.Duration) *record.Proof {
 	e := &record.Proof{Position: entry.Position, Listed: entry.Hash}
-	path := fmt.Sprintf("/hls/%s/%d.proof", r.channel.Name, entry.Named)
+	path := fmt.Sprintf("%s%d.proof", folderOf(r.channel.Name, r.tokens[r.channel.Name]), entry.Named)
 	e.Request = r.get(path, r.Clock.Now()+within, func(body []byte) { e.Body = append(e.Body, body...) })
 	return e
 }

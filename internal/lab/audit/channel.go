@@ -101,6 +101,8 @@ func (a *audit) checkChannels(dir string) error {
 			s.examined = append(s.examined, e)
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)
+		case *record.Intrusion:
+			of(e.Channel).checkIntrusion(e)
 		case *record.Fetch:
 			of(e.Channel).noteFetch(e)
 		case *record.Proof:

@@ -53,6 +53,8 @@ const (
 	chargedForCause
 	listingCharged
 	refundedOnce
+	tokenNeeded
+	tokenJudged
 	ruleCount
 )
 
@@ -97,6 +99,8 @@ var rules = [ruleCount]struct{ promise, text string }{
 	chargedForCause: {"P10", "an account bears a prize only for a listed job, or for its own sender's waste"},
 	listingCharged:  {"P10", "the fund bears no prize for a listed job"},
 	refundedOnce:    {"P10", "every other prize is repaid or owed, once"},
+	tokenNeeded:     {"P12", "what was listed in private is not served without a token"},
+	tokenJudged:     {"P12", "no expired, forged, revoked or foreign token opens it"},
 }
 
 // maxEvidence is how many violations of one rule are described.

@@ -39,6 +39,7 @@
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
 //     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void, and so must what
 //     a ticket has beyond its price. A [Trailer] says which source a task was for, and so its price.
+//   - P12, private video needs a token: [Intrusion].
 //
 // A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //

@@ -37,6 +37,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
 	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](), reflect.TypeFor[Trailer](), reflect.TypeFor[Repay](),
 	reflect.TypeFor[Stage](), reflect.TypeFor[LedgerCount](), reflect.TypeFor[LinkStall](),
+	reflect.TypeFor[Intrusion](),
 }
 
 func kindOf(e Event) byte {

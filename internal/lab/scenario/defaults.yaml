@@ -59,6 +59,7 @@ viewers:
   by_channel: false  # Probes ask one gateway for each channel while it answers, as a CDN that hashes the channel does.
   crowd: 0           # More players, of the first channel's top rendition. They are only a load: the audit does not see them.
   crowd_from_s: 0    # They come within four segments from then.
+  private_channels: 0  # So many of the first channels turn private and public again and again, while an intruder asks for their video.
 
 observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.

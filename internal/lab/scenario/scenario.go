@@ -163,6 +163,8 @@ type Viewers struct {
 	// Crowd is how many more players come at CrowdFromS, with no probes, to watch the top rendition of the first channel.
 	Crowd      int     `yaml:"crowd"`
 	CrowdFromS float64 `yaml:"crowd_from_s"`
+	// PrivateChannels is how many of the first channels have an intruder.
+	PrivateChannels int `yaml:"private_channels"`
 }
 
 // Observer is how the lab follows playlists.

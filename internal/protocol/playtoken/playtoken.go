@@ -44,6 +44,7 @@ var (
 	ErrUnknownKey = errors.New("the playback token's kid is revoked, or is not a signing key of this channel's account")
 	ErrForged     = errors.New("the playback token is not signed by HS256 with its key's secret")
 	ErrExpired    = errors.New("the playback token has expired")
+	ErrEndless    = errors.New("the playback token's exp is over ten years away; give it in seconds since 1970, not in ms")
 	ErrEarly      = errors.New("the playback token is not valid yet")
 )
 
@@ -66,6 +67,8 @@ func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 		return nil, ErrUnknownKey
 	})
 	switch {
+	case err == nil && c.ExpiresAt.After(time.Now().AddDate(10, 0, 0)):
+		return Grant{}, ErrEndless
 	case err == nil:
 		return Grant{c.Subject, c.Recording}, nil
 	case errors.Is(err, ErrUnknownKey):

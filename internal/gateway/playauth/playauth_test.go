@@ -1,0 +1,104 @@
+package playauth
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A ledger has the channel "news". Its playlist group always answers, and its money group may be cut off.
+type ledger struct {
+	mu              sync.Mutex
+	version, syncs  uint64
+	creation        uint64
+	keys            []string
+	private, cutOff bool
+	access          playlist.Access
+}
+
+func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.syncs++; l.cutOff {
+		return nil, errors.New("no leader")
+	}
+	account := &v1.Account{Name: "acme"}
+	for _, id := range l.keys {
+		account.SigningKeys = append(account.SigningKeys, &v1.SigningKey{Id: id, Secret: "secret of " + id})
+	}
+	return &v1.SyncResponse{Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}}, nil
+}
+
+func (l *ledger) channel() *v1.Channel {
+	return &v1.Channel{
+		Name: "news", Account: "acme", CreationId: l.creation, Certificate: canon.Marshal(&proof.Channel{Name: "news"}),
+		Settings: &v1.ChannelSettings{Private: new(l.private)},
+	}
+}
+
+// change commits to the money group, and restrict to the playlist too.
+func (l *ledger) change(do func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.version++
+	do()
+}
+
+func (l *ledger) restrict(do func()) {
+	l.change(do)
+	l.access = playlist.Access{Version: l.version, Private: l.private}
+}
+
+func (l *ledger) token(t *testing.T, key string) string {
+	token, err := playtoken.Sign(key, "secret of "+key, playtoken.Grant{PlaybackID: money.PlaybackID(l.channel())}, time.Now().Add(time.Hour))
+	require.NoError(t, err)
+	return token
+}
+
+func TestAGatewayThatIsBehindNeverJudgesByItsOldCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(ledger)
+		l.restrict(func() { l.private, l.keys = true, []string{"old"} })
+		gate := Gate{registry.New(l, 1<<20), func(context.Context, string) (*playlist.View, error) { return &playlist.View{Access: l.access}, nil }}
+		go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
+		ask := func(token string) error { return gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token) }
+
+		require.NoError(t, ask(l.token(t, "old")), "it has just started, and has no copy yet")
+		syncs := l.syncs
+		require.NoError(t, ask(l.token(t, "old")))
+		require.Equal(t, viewers.ErrNoToken, ask(""))
+		require.Equal(t, syncs, l.syncs, "a usual request costs the money group nothing")
+
+		l.change(func() { l.keys = []string{"old", "new"} })
+		require.NoError(t, ask(l.token(t, "new")), "a key that is a moment old")
+
+		l.change(func() { l.cutOff = true })
+		time.Sleep(time.Minute)
+		require.NoError(t, ask(l.token(t, "old")), "the playlist shows that nothing has changed")
+		l.restrict(func() { l.keys = []string{"new"} })
+		require.Equal(t, errBehind, ask(l.token(t, "old")))
+		l.change(func() { l.cutOff = false })
+		require.ErrorContains(t, ask(l.token(t, "old")), "revoked")
+
+		earlier := l.token(t, "new")
+		l.restrict(func() { l.creation++ })
+		require.ErrorContains(t, ask(earlier), "for another channel", "an earlier channel of the same name")
+
+		l.restrict(func() { l.private, l.cutOff = false, true })
+		require.NoError(t, ask(""), "it has turned public")
+	})
+}
