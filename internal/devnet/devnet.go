@@ -95,7 +95,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := cluster.Start(starting, c.Gateways...); err != nil {
 		return err
 	}
-	if err := cluster.Start(starting, slices.Concat(c.Referees, c.Workers)...); err != nil {
+	if err := cluster.Start(starting, slices.Concat(c.Ingests, c.Referees, c.Workers)...); err != nil {
 		return err
 	}
 	if o.Demo {
@@ -194,7 +194,7 @@ func spec(o Options) cluster.Spec {
 	const workers = 4
 	cores := (runtime.GOMAXPROCS(0) + workers - 1) / workers
 	return cluster.Spec{
-		Ledgers: 3, Gateways: 3, Referees: 1, Workers: workers,
+		Ledgers: 3, Gateways: 3, Ingests: 2, Referees: 1, Workers: workers,
 		Engine: cmp.Or(o.Engine, installed), Rules: rules,
 		Host: "127.0.0.1", FirstPort: o.FirstPort,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}},

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -47,7 +48,9 @@ type Ready struct {
 
 func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api string) Ready {
 	g, key := c.Gateways[0], account.StreamKey(ownChannel)
-	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: g.RTMPURL(key), SRT: g.SRTURL(key), StudioWatch: g.URL() + "/watch/" + ownChannel, dir: o.Dir}
+	// A folder of an earlier release has no ingest process.
+	wayIn := slices.Concat(c.Ingests, c.Gateways)[0]
+	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: wayIn.RTMPURL(key), SRT: wayIn.SRTURL(key), StudioWatch: g.URL() + "/watch/" + ownChannel, dir: o.Dir}
 	r.Console, r.API = console, api
 	if o.Demo {
 		r.Watch, r.Playlist = g.URL()+"/watch/"+demoChannel, g.PlaylistURL(demoChannel)

@@ -9,7 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
-// leaveOutRevoked forgets the gateways and referees that could not start.
+// leaveOutRevoked forgets the nodes that could not start.
 func leaveOutRevoked(ctx context.Context, c *cluster.Cluster) error {
 	state, err := c.Admin.Inspect(ctx, &tombolav1.InspectRequest{})
 	if err != nil {
@@ -17,6 +17,7 @@ func leaveOutRevoked(ctx context.Context, c *cluster.Cluster) error {
 	}
 	for _, h := range state.Revoked {
 		revoked := func(n *cluster.Node) bool { return string(n.Role) == h.Role && n.Name == h.Name }
+		c.Ingests = slices.DeleteFunc(c.Ingests, revoked)
 		c.Gateways, c.Referees = slices.DeleteFunc(c.Gateways, revoked), slices.DeleteFunc(c.Referees, revoked)
 	}
 	if len(c.Gateways) == 0 {

@@ -3,7 +3,6 @@ package manage
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net"
 	"net/http"
 	"net/url"
@@ -39,12 +38,7 @@ func (c Client) addresses(ctx context.Context, gateways []*pb.Gateway) (a addres
 			continue
 		}
 		host := cmp.Or(g.GetIngestHost(), base.Hostname())
-		at := func(port uint32) string {
-			if port == 0 {
-				return ""
-			}
-			return net.JoinHostPort(host, fmt.Sprint(port))
-		}
+		at := func(port uint32) string { return hostPort(host, port) }
 		if g.GetIngestHost() != "" {
 			base.Host = strings.TrimSuffix(net.JoinHostPort(host, base.Port()), ":")
 		}
@@ -63,6 +57,8 @@ type liveness struct {
 	mu     sync.Mutex
 	asked  time.Time
 	silent map[string]bool
+
+	ingests ingestLiveness
 }
 
 // sort puts those that answer first. If none can be reached from here, the order stays.

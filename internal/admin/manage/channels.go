@@ -117,24 +117,25 @@ func (c Client) Channel(ctx context.Context, account, name string) (Channel, err
 	return channel, err
 }
 
-func (c Client) channel(ctx context.Context, account, name string) (Channel, []*pb.Gateway, error) {
+func (c Client) channel(ctx context.Context, account, name string) (Channel, *pb.ListChannelsResponse, error) {
 	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, Name: name})
 	if err != nil {
 		return Channel{}, nil, err
 	}
-	return describeChannel(listed.Channels[0], listed.Activities[0], c.addresses(ctx, listed.Gateways)), listed.Gateways, nil
+	return describeChannel(listed.Channels[0], listed.Activities[0], c.addresses(ctx, listed.Gateways)), listed, nil
 }
 
 // changed describes a channel after a change. It cannot fail, because a key that has been set must be shown.
 func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Channel {
-	r, gateways, err := c.channel(ctx, "", record.Name)
+	r, listed, err := c.channel(ctx, "", record.Name)
 	if err != nil {
 		r = describeChannel(record, nil, addresses{})
 	}
 	if r.StreamKey = key; key == "" || len(r.Gateways) == 0 || r.PublisherOnly {
 		return r
 	}
-	at := c.addresses(ctx, gateways)
+	at := c.addresses(ctx, listed.Gateways)
+	at.preferIngests(c.liveness.ingests.sort(ctx, record.Name, listed.Ingests))
 	if r.Push = at.uploads + "/live/" + key + "/"; at.rtmp != "" {
 		r.RTMP = "rtmp://" + at.rtmp + "/live/" + key
 	}

@@ -49,11 +49,11 @@ type Incident struct {
 
 // Health asks every gateway at once. It needs the admin's key.
 func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, name string) (Health, error) {
-	channel, all, err := c.channel(ctx, account, name)
+	channel, listed, err := c.channel(ctx, account, name)
 	if err != nil {
 		return Health{}, err
 	}
-	h := AskHealth(ctx, gateways, all, name)
+	h := AskHealth(ctx, gateways, listed.Gateways, name)
 	h.State, h.Broadcast = channel.State, channel.Broadcast
 	return h, nil
 }

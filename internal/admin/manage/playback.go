@@ -75,7 +75,7 @@ type PlaybackToken struct {
 
 // NewPlaybackToken has the ledger sign one. If an account is named, another's channel is not found.
 func (c Client) NewPlaybackToken(ctx context.Context, account string, request *pb.CreatePlaybackTokenRequest) (PlaybackToken, error) {
-	_, gateways, err := c.channel(ctx, account, request.Channel)
+	_, listed, err := c.channel(ctx, account, request.Channel)
 	if err != nil {
 		return PlaybackToken{}, err
 	}
@@ -88,7 +88,7 @@ func (c Client) NewPlaybackToken(ctx context.Context, account string, request *p
 	if request.Recording != "" {
 		route, name = "/vod/", request.Recording
 	}
-	if base := c.addresses(ctx, gateways).viewers; base != "" {
+	if base := c.addresses(ctx, listed.Gateways).viewers; base != "" {
 		t.Playlist, t.Watch = base+"/t/"+t.Token+route+name+"/index.m3u8", base+"/watch/"+name+"?token="+t.Token
 	}
 	return t, nil
