@@ -3,16 +3,18 @@ package cli
 import (
 	"context"
 
-	"github.com/tombola-live/tombola/internal/admin/ops"
 	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/ingestnode"
 )
 
-type ingestCommand struct{ Node }
+type ingestCommand struct {
+	Node
+	TakeOver bool `help:"Take the ports of the running process that has the same key name, if any. That one keeps its encoders."`
+}
 
 func (c ingestCommand) Run(ctx context.Context) error {
-	return c.run(ctx, "ingest", func(f *config.File, probe *ops.Probe) error {
-		f.Ingest.Ready, f.Ingest.Health = probe.Ready, probe.Health
+	return c.runWithoutOps("ingest", func(f *config.File) error {
+		f.Ingest.Ops, f.Ingest.TakeOver = f.Ops, c.TakeOver
 		return ingestnode.Run(ctx, f.Ingest)
 	})
 }

@@ -34,6 +34,13 @@ type Node struct {
 }
 
 func (n Node) run(ctx context.Context, role string, node func(*config.File, *ops.Probe) error) error {
+	return n.runWithoutOps(role, func(file *config.File) error {
+		return ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return afresh(ctx, file, probe, node) })
+	})
+}
+
+// runWithoutOps is run for a node that serves the private port itself.
+func (n Node) runWithoutOps(role string, node func(*config.File) error) error {
 	file, err := n.load()
 	if err != nil {
 		return err
@@ -45,7 +52,7 @@ func (n Node) run(ctx context.Context, role string, node func(*config.File, *ops
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
-	if err := ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return afresh(ctx, file, probe, node) }); err != nil {
+	if err := node(file); err != nil {
 		return err
 	}
 	slog.Info("stopped", "role", role)

@@ -29,7 +29,7 @@ type Limits struct {
 	starts   map[string]int
 	since    time.Time
 
-	encoders atomic.Int64
+	connections, encoders atomic.Int64
 	// unauthenticated holds RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
 	unauthenticated *connlimit.Limiter
 }
@@ -80,6 +80,9 @@ func (l *Limits) setAsideUnauthenticated(memory *budget.Budget) {
 // Encoders counts the connections that have shown a stream key.
 func (l *Limits) Encoders() int { return int(l.encoders.Load()) }
 
+// Connections also counts those that have yet to.
+func (l *Limits) Connections() int { return int(l.connections.Load()) }
+
 // A Peer is a connection that counts against the limits.
 type Peer struct {
 	limits  *Limits
@@ -92,6 +95,7 @@ func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: this server has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
+	l.connections.Add(1)
 	return &Peer{limits: l, seat: l.unauthenticated.Acquire(connlimit.Origin(remote), evict)}, nil
 }
 
@@ -104,6 +108,7 @@ func (p *Peer) Trust() {
 
 // Leave ends the connection's count.
 func (p *Peer) Leave() {
+	p.limits.connections.Add(-1)
 	if p.seat.Release(); p.trusted {
 		p.limits.encoders.Add(-1)
 	}

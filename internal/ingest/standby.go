@@ -61,6 +61,8 @@ type standbyState struct {
 	memory *budget.Hold
 	// cut counts its whole segments, and sinceKeyframe those in a row that did not begin with a keyframe.
 	cut, sinceKeyframe int
+	// moving says that NoteMove has been called.
+	moving bool
 }
 
 // A datedCue is the newest decision. Its Cue is nil if that was to wait.
@@ -281,12 +283,22 @@ func (b *Broadcast) stepDownIfDisplaced() {
 	b.standBy()
 }
 
+// ShouldMove reports whether the encoder should be asked to connect again, to the process that now has the ports.
+// A primary that is a standby is not, since it would come back as the newest encoder.
+func (b *Broadcast) ShouldMove() bool {
+	return closed(b.server.HandedOver) && (b.onAir || b.request.Backup)
+}
+
+// NoteMove says that the encoder has been asked to connect again. A standby then gives it the time for that.
+func (b *Broadcast) NoteMove() { b.standby.moving = true }
+
 // signOff reports that the encoder has gone. If it finished, it waits for any standby to go on air, and reports whether one has.
 func (b *Broadcast) signOff(finished bool) (relieved bool) {
 	if b.reported == nil {
 		return false
 	}
 	last := b.server.stopReports(b.reported)
+	last.Moving = b.standby.moving
 	ctx, cancel := context.WithTimeout(context.Background(), reliefWithin)
 	defer cancel()
 	for again := b.onAir; again; again = pace.Sleep(ctx, standby.ReportEvery) {

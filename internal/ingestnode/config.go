@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -31,16 +32,18 @@ type Config struct {
 	Host string `yaml:"host"`
 	// MemoryMB bounds the process. 0 means an eighth of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
+	// DrainLimit is how long it keeps its encoders after a new process has taken over its ports.
+	DrainLimit time.Duration `yaml:"drain_limit"`
 
-	// Ready is called once the process can serve.
-	Ready func() `yaml:"-"`
-	// Health is given a check of whether it still can.
-	Health func(check func() error) `yaml:"-"`
+	// Ops is the address of the private port, or empty.
+	Ops string `yaml:"-"`
+	// TakeOver has it take the ports of a running process with the same name.
+	TakeOver bool `yaml:"-"`
 }
 
 // Defaults returns the settings of an ingest process on loopback.
 func Defaults() Config {
-	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890"}
+	return Config{Network: "network.json", Key: "ingest.key", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", DrainLimit: 12 * time.Hour}
 }
 
 // complete checks the settings, and fills in those that follow from others.
@@ -49,6 +52,8 @@ func (c *Config) complete() error {
 	switch {
 	case listening == "":
 		return errors.New("ingest.rtmp, ingest.rtmps and ingest.srt are all empty; give one an address such as 0.0.0.0:1935")
+	case c.DrainLimit <= 0:
+		return errors.New("ingest.drain_limit must be more than 0, such as 12h")
 	case c.RTMPS == "" && c.TLSCert+c.TLSKey != "":
 		return errors.New("ingest.tls_cert and ingest.tls_key are for ingest.rtmps, which is not set; give it an address such as 0.0.0.0:1936")
 	case c.RTMPS != "" && (c.TLSCert == "" || c.TLSKey == ""):
@@ -84,15 +89,15 @@ func (c *Config) completeMemory() error {
 	return nil
 }
 
-// listen binds the ports.
-func (c *Config) listen() (_ *ports.Ports, err error) {
+// listen binds the TCP ports.
+func (c *Config) listen(listen func(address string) (net.Listener, error)) (_ *ports.Ports, err error) {
 	wanted := ports.Config{Section: "ingest", RTMP: c.RTMP, RTMPS: c.RTMPS, SRT: c.SRT}
 	if c.RTMPS != "" {
 		if wanted.TLS, err = certfile.Load("ingest", c.TLSCert, c.TLSKey); err != nil {
 			return nil, err
 		}
 	}
-	return ports.Listen(wanted)
+	return ports.ListenTCP(wanted, listen)
 }
 
 // record is what the ledger lists of the process.

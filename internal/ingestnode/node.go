@@ -8,10 +8,12 @@ import (
 	"errors"
 	"log/slog"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/admin/ops"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -19,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/process/handover"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -32,12 +35,14 @@ type node struct {
 	ledger   *client.Client
 	gateways *gatelink.Client
 	server   *ingest.Server
+	sockets  *handover.Ports
+	probe    ops.Probe
 	cores    cores.Governor
 	reach    reach
 	machine  machine
 }
 
-// Run serves until ctx ends, and then until the segments in hand are decided.
+// Run serves until ctx ends or it has retired for a successor, and then until the segments in hand are decided.
 func Run(ctx context.Context, config Config) error {
 	if err := config.complete(); err != nil {
 		return err
@@ -48,8 +53,13 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.ledger.Close()
-	// Binding comes first, so that a second process of one name does not change the first's addresses.
-	bound, err := config.listen()
+	defer n.sockets.Close()
+	stopOps, err := n.probe.Serve(ctx, config.Ops, n.sockets.Listen, n.sockets.HandedOver())
+	if err != nil {
+		return err
+	}
+	defer stopOps()
+	bound, err := config.listen(n.sockets.Listen)
 	if err != nil {
 		return err
 	}
@@ -71,10 +81,15 @@ func open(config Config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &node{config: config, name: id.Certificate.Name, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
+	sockets, err := claim(network.Key, id.Certificate.Name, config.TakeOver)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{config: config, name: id.Certificate.Name, sockets: sockets, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
 	// The rest of the memory is for connections to gateways, and for garbage.
 	n.server = ingest.NewServerWithin(n.gateways, budget.New(config.MemoryMB<<20/4*3))
 	n.server.Slept, n.reach.awake = n.cores.Slept, n.cores.Awake
+	n.server.ReportEncoders, n.server.HandedOver = n.gateways.ReportEncoders, sockets.HandedOver()
 	return n, nil
 }
 
@@ -90,20 +105,26 @@ func (n *node) serve(ctx context.Context, bound *ports.Ports) error {
 	loops.Go(func() error { n.gateways.ForwardHealth(life, outbox); return nil })
 
 	defer n.registerMetrics()()
-	if n.config.Health != nil {
-		n.config.Health(n.reach.health)
-	}
-	if n.config.Ready != nil {
-		n.config.Ready()
-	}
-	slog.Info("ingest is serving", "name", n.name, "host", n.config.Host, "memory_mb", n.config.MemoryMB)
-
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(life, cancel)
-	err := bound.Serve(ctx, n.server)
+	err := n.serveEncoders(ctx, bound)
 	stop()
 	return errors.Join(err, loops.Wait())
+}
+
+func (n *node) serveEncoders(ctx context.Context, bound *ports.Ports) error {
+	n.probe.Health(n.reach.health)
+	if err := n.takePorts(ctx, bound); err != nil {
+		return err
+	}
+	slog.Info("ingest is serving", "name", n.name, "host", n.config.Host, "memory_mb", n.config.MemoryMB)
+	ctx, stop := context.WithCancel(ctx)
+	var retiring sync.WaitGroup
+	defer retiring.Wait()
+	defer stop()
+	retiring.Go(func() { n.retire(ctx, bound); stop() })
+	return bound.Serve(ctx, n.server)
 }
 
 // checkIn tells a gateway of this process every second, until ctx ends.

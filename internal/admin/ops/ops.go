@@ -59,21 +59,38 @@ func (p *Probe) state(ctx context.Context) error {
 // after ctx ends. An empty address serves nothing.
 func Run(ctx context.Context, address string, node func(*Probe) error) error {
 	probe := new(Probe)
-	if address == "" {
-		return node(probe)
-	}
-	listener, err := net.Listen("tcp", address)
+	stop, err := probe.Serve(ctx, address, func(address string) (net.Listener, error) { return net.Listen("tcp", address) }, nil)
 	if err != nil {
-		return fmt.Errorf("ops port: %w; set ops to a free address", err)
+		return err
+	}
+	defer stop()
+	return node(probe)
+}
+
+// Serve serves the private port until stop is called. Once handedOver is closed, it keeps no connection open, so that callers reach its successor.
+func (p *Probe) Serve(ctx context.Context, address string, listen func(string) (net.Listener, error), handedOver <-chan struct{}) (stop func(), _ error) {
+	if address == "" {
+		return func() {}, nil
+	}
+	listener, err := listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("ops port: %w; set ops to a free address", err)
 	}
 	server := &http.Server{
-		Handler: probe.handler(ctx), ErrorLog: crash.ServerLog(),
+		Handler: p.handler(ctx), ErrorLog: crash.ServerLog(),
 		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute,
 	}
-	defer server.Close()
 	connlimit.BoundRequests(server)
 	go server.Serve(connlimit.New("ops", maxConnections).Listener(listener, nil)) //nolint:errcheck // It returns only when it is closed.
-	return node(probe)
+	stopped := make(chan struct{})
+	go func() {
+		select {
+		case <-handedOver:
+			server.SetKeepAlivesEnabled(false)
+		case <-stopped:
+		}
+	}()
+	return func() { close(stopped); server.Close() }, nil
 }
 
 func (p *Probe) handler(ctx context.Context) http.Handler {

@@ -26,42 +26,70 @@ type Config struct {
 
 // Ports are bound, and take no connection until they are served.
 type Ports struct {
-	rtmp []net.Listener
-	srt  *srt.Listener
+	config Config
+	rtmp   []net.Listener
+	srt    *srt.Listener
 }
 
 // Listen binds all the ports, or none.
 func Listen(c Config) (*Ports, error) {
-	p := new(Ports)
-	if err := p.bind(c); err != nil {
+	p, err := ListenTCP(c, func(address string) (net.Listener, error) { return net.Listen("tcp", address) })
+	if err != nil {
+		return nil, err
+	}
+	if err := p.ListenSRT(); err != nil {
 		p.Close()
 		return nil, err
 	}
 	return p, nil
 }
 
-func (p *Ports) bind(c Config) (err error) {
+// ListenTCP opens the ports for RTMP and RTMPS with listen, or none. Call ListenSRT for the last.
+func ListenTCP(c Config, listen func(address string) (net.Listener, error)) (*Ports, error) {
+	p := &Ports{config: c}
+	if err := p.listenTCP(listen); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Ports) listenTCP(listen func(address string) (net.Listener, error)) error {
+	c := &p.config
 	if c.RTMP != "" {
-		l, err := net.Listen("tcp", c.RTMP)
+		l, err := listen(c.RTMP)
 		if err != nil {
 			return fmt.Errorf("%s.rtmp: %w", c.Section, err)
 		}
 		p.rtmp = append(p.rtmp, l)
 	}
 	if c.RTMPS != "" {
-		// Encoders name no protocol, or one that an https port does not have.
-		l, err := tls.Listen("tcp", c.RTMPS, &tls.Config{GetCertificate: c.TLS.GetCertificate})
+		l, err := listen(c.RTMPS)
 		if err != nil {
 			return fmt.Errorf("%s.rtmps: %w", c.Section, err)
 		}
-		p.rtmp = append(p.rtmp, l)
+		// Encoders name no protocol, or one that an https port does not have.
+		p.rtmp = append(p.rtmp, tls.NewListener(l, &tls.Config{GetCertificate: c.TLS.GetCertificate}))
 	}
-	if c.SRT != "" {
+	return nil
+}
+
+// ListenSRT binds the port for SRT, if there is one.
+func (p *Ports) ListenSRT() (err error) {
+	if c := &p.config; c.SRT != "" {
 		if p.srt, err = srt.Listen(c.SRT); err != nil {
 			return fmt.Errorf("%s.srt: %w", c.Section, err)
 		}
 	}
 	return nil
+}
+
+// PrepareHandOver is a handover.Prepare.
+func (p *Ports) PrepareHandOver() (finish func(taken bool), err error) {
+	if p.srt == nil {
+		return func(bool) {}, nil
+	}
+	return p.srt.PrepareHandOver()
 }
 
 // Serve takes broadcasts until ctx ends or a port fails. It returns once the segments in hand are decided.

@@ -28,6 +28,8 @@ type caller struct {
 	reconnects bool
 	// secure says that it came by TLS to this gateway itself.
 	secure bool
+	// dialled is the address at which its connection came.
+	dialled string
 }
 
 // whileWelcome returns the context of an encoder's broadcast. When ctx ends, an encoder that can reconnect
@@ -53,25 +55,42 @@ func (c caller) reconnectRequest(next ingest.Successor) amf0.Object {
 	if next.URL == "" || to.Host == "" {
 		return nil
 	}
-	request := status("status", "NetConnection.Connect.ReconnectRequest", ingest.ErrStopping.Error())
-	return append(request, amf0.ObjectEntry{Key: "tcUrl", Value: to.String()})
+	return reconnectTo(to, ingest.ErrStopping.Error())
 }
 
-// destination is never the name that the encoder dialled, unless all gateways share that: an address or an alias would lead back here.
-func (c caller) destination(next ingest.Successor) *url.URL {
+// reconnectTo always names the URL, though Enhanced RTMP lets it be left out.
+func reconnectTo(to *url.URL, cause string) amf0.Object {
+	return append(status("status", "NetConnection.Connect.ReconnectRequest", cause), amf0.ObjectEntry{Key: "tcUrl", Value: to.String()})
+}
+
+// askToRedial asks an encoder that can reconnect to dial its own URL again.
+func (c *Conn) askToRedial() {
+	if c.caller.reconnects {
+		c.request.Store(new(reconnectTo(c.caller.ownURL(c.caller.dialled), "the server is being replaced; connect again")))
+	}
+}
+
+// ownURL is the one that the encoder dialled. If it did not say, the host stands in.
+func (c caller) ownURL(host string) *url.URL {
 	to, err := url.Parse(c.tcURL)
 	if err != nil || to.Host == "" {
-		to = &url.URL{Host: next.OwnHost, Path: "/" + c.app}
+		to = &url.URL{Host: host, Path: "/" + c.app}
 	}
 	secure := c.secure || to.Scheme == "rtmps" // Its key must not travel in the clear.
 	if to.Scheme = "rtmp"; secure {
 		to.Scheme = "rtmps"
 	}
+	return to
+}
+
+// destination is never the name that the encoder dialled, unless all gateways share that: an address or an alias would lead back here.
+func (c caller) destination(next ingest.Successor) *url.URL {
+	to := c.ownURL(next.OwnHost)
 	switch {
 	case next.SharedHost != "" && !strings.EqualFold(to.Hostname(), next.OwnHost):
 		// It may have come through a balancer, and be unable to reach a gateway by its own name.
 		to.Host = strings.TrimSuffix(net.JoinHostPort(next.SharedHost, to.Port()), ":")
-	case secure:
+	case to.Scheme == "rtmps":
 		to.Host = next.RTMPS
 	default:
 		to.Host = next.RTMP

@@ -65,6 +65,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
 		return
 	}
+	encoder.caller.dialled = conn.LocalAddr().String()
 	r.Backup = ingest.IsBackup(encoder.path())
 	if _, direct := conn.(*tls.Conn); direct {
 		encoder.caller.secure = true
@@ -102,6 +103,9 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	encoder.source.ReadWriter = &broadcastConn{Conn: conn, broadcast: b, pictureBegun: encoder.pictureBegun}
 	b.Feed(func() error { return readFrames(encoder, first, b) })
 	<-interrupted
+	if encoder.leaving {
+		b.NoteMove()
+	}
 	var finished sync.WaitGroup
 	defer finished.Wait()
 	finished.Go(func() { _ = b.Finish() })
@@ -147,6 +151,9 @@ func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
 		b.Expect(encoder.tags.videoTrack != noTrack, encoder.tags.audioTrack != noTrack)
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
+		}
+		if b.ShouldMove() && !encoder.leaving {
+			encoder.askToRedial()
 		}
 		if trouble := b.TakeTrouble(); trouble != nil {
 			encoder.Warn(trouble)

@@ -43,6 +43,8 @@ func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 // lostAfter is how long the sender on air may show no pulse.
 func lostAfter(s *pb.AirStatus) time.Duration {
 	switch {
+	case s.Moving:
+		return SilentAfter
 	case s.Reports:
 		return LostAfter
 	case s.Uploaded:
@@ -53,7 +55,7 @@ func lostAfter(s *pb.AirStatus) time.Duration {
 
 // Arrive decides whether an encoder that has just come by a primary URL becomes a standby, and if not why it goes on air.
 func Arrive(s *pb.AirStatus) (_ playlist.Reason, standsBy bool) {
-	if s.Over || ms(s.SilentMs) >= Pause || ms(s.SincePulseMs) >= lostAfter(s) {
+	if s.Over || s.Moving || ms(s.SilentMs) >= Pause || ms(s.SincePulseMs) >= lostAfter(s) {
 		return playlist.Vacant, false
 	}
 	return playlist.Newest, s.Backup || ms(s.SinceTakeoverMs) < HoldFor

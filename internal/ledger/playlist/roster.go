@@ -78,7 +78,8 @@ func (r *Roster) sweep(now time.Time) {
 func (r *Roster) addSender(now time.Time, s *pb.AirStatus) {
 	for _, report := range r.channels[s.Channel] {
 		if report.Broadcast == s.Broadcast && s.Broadcast != 0 {
-			s.Pulse, s.SilentMs, s.Over = s.Pulse+report.Sequence, report.SilentMs, s.Over || report.Gone
+			s.Pulse, s.SilentMs, s.Moving = s.Pulse+report.Sequence, report.SilentMs, report.Moving
+			s.Over = s.Over || report.Gone && !report.Moving
 			s.SincePulseMs = min(s.SincePulseMs, uint32(now.Sub(report.at).Milliseconds()))
 		}
 	}

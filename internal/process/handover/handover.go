@@ -158,6 +158,9 @@ func (p *Ports) give(ctx context.Context, successor *net.UnixConn, prepare Prepa
 	return err
 }
 
+// HasPredecessor reports whether Take replaces another process.
+func (p *Ports) HasPredecessor() bool { return p.predecessor != nil }
+
 // HandedOver is closed once a successor has the ports.
 func (p *Ports) HandedOver() <-chan struct{} { return p.handedOver }
 

@@ -38,9 +38,11 @@ type EncoderReport struct {
 	// Its connection has ended.
 	Gone bool `protobuf:"varint,6,opt,name=gone" json:"gone,omitempty"`
 	// It came by a backup URL.
-	Backup        bool   `protobuf:"varint,7,opt,name=backup" json:"backup,omitempty"`
-	Protocol      string `protobuf:"bytes,8,opt,name=protocol" json:"protocol,omitempty"`
-	Remote        string `protobuf:"bytes,9,opt,name=remote" json:"remote,omitempty"`
+	Backup   bool   `protobuf:"varint,7,opt,name=backup" json:"backup,omitempty"`
+	Protocol string `protobuf:"bytes,8,opt,name=protocol" json:"protocol,omitempty"`
+	Remote   string `protobuf:"bytes,9,opt,name=remote" json:"remote,omitempty"`
+	// It has gone because it was asked to connect again.
+	Moving        bool `protobuf:"varint,10,opt,name=moving" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *EncoderReport) GetRemote() string {
 	return ""
 }
 
+func (x *EncoderReport) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -206,7 +215,9 @@ type AirStatus struct {
 	// That of the channel's Bar.
 	Ends uint64 `protobuf:"varint,13,opt,name=ends" json:"ends,omitempty"`
 	// The newest report of each encoder that is connected, if they were asked for.
-	Encoders      []*EncoderReport `protobuf:"bytes,14,rep,name=encoders" json:"encoders,omitempty"`
+	Encoders []*EncoderReport `protobuf:"bytes,14,rep,name=encoders" json:"encoders,omitempty"`
+	// Its encoder is connecting again, so the broadcast is not over yet.
+	Moving        bool `protobuf:"varint,15,opt,name=moving" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +350,13 @@ func (x *AirStatus) GetEncoders() []*EncoderReport {
 	return nil
 }
 
+func (x *AirStatus) GetMoving() bool {
+	if x != nil {
+		return x.Moving
+	}
+	return false
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -388,7 +406,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xf0\x01\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\x88\x02\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -398,9 +416,11 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x04gone\x18\x06 \x01(\bR\x04gone\x12\x16\n" +
 	"\x06backup\x18\a \x01(\bR\x06backup\x12\x1a\n" +
 	"\bprotocol\x18\b \x01(\tR\bprotocol\x12\x16\n" +
-	"\x06remote\x18\t \x01(\tR\x06remote\"N\n" +
+	"\x06remote\x18\t \x01(\tR\x06remote\x12\x16\n" +
+	"\x06moving\x18\n" +
+	" \x01(\bR\x06moving\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xc0\x03\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xd8\x03\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -416,7 +436,8 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\tsilent_ms\x18\v \x01(\rR\bsilentMs\x12*\n" +
 	"\x11since_takeover_ms\x18\f \x01(\rR\x0fsinceTakeoverMs\x12\x12\n" +
 	"\x04ends\x18\r \x01(\x04R\x04ends\x12>\n" +
-	"\bencoders\x18\x0e \x03(\v2\".tombola.playlist.v1.EncoderReportR\bencoders\"I\n" +
+	"\bencoders\x18\x0e \x03(\v2\".tombola.playlist.v1.EncoderReportR\bencoders\x12\x16\n" +
+	"\x06moving\x18\x0f \x01(\bR\x06moving\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
