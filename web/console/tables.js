@@ -255,6 +255,16 @@ export const tables = {
       ...gatewayFigures.map((column) => only((r) => r.answered, column)),
     ],
   },
+  ingest: {
+    title: "Ingest",
+    search: "process or host",
+    columns: [
+      name("Process"),
+      health,
+      { title: "Host", cell: (r) => r.host },
+      only((r) => !r.problem, number("Encoders", "encoders")),
+    ],
+  },
   ledger: {
     title: "Ledger",
     search: "node or address",

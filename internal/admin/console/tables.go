@@ -120,6 +120,18 @@ var tables = map[string]table{
 			"gaps":       by(func(r status.Gateway) uint64 { return r.LastMinute.Gaps }),
 		},
 	},
+	"ingest": list[status.Ingest]{
+		rows: func(s *status.Summary) []status.Ingest { return s.Ingests },
+		names: names[status.Ingest]{
+			"name": func(r status.Ingest) string { return r.Name },
+			"host": func(r status.Ingest) string { return r.Host },
+		},
+		troubled: func(r status.Ingest) bool { return r.Problem != "" },
+		columns: columns[status.Ingest]{
+			"name":     by(func(r status.Ingest) string { return r.Name }),
+			"encoders": by(func(r status.Ingest) int { return r.Encoders }),
+		},
+	},
 	"ledger": list[status.LedgerNode]{
 		rows: func(s *status.Summary) []status.LedgerNode { return s.Ledgers },
 		names: names[status.LedgerNode]{

@@ -48,6 +48,7 @@ func (s *Summary) diagnose(ledger error) {
 		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
 		s.diagnoseReleases()
 		s.diagnoseGateways()
+		s.diagnoseIngests()
 		s.diagnoseFleet()
 		s.diagnoseEngines()
 		s.diagnoseAccounts()

@@ -106,6 +106,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		}
 	}
 	s.LastMinute = vitals.Combine(recent...)
+	s.addCheckIns(reports)
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Problem != "", b.Problem != "") })
 
 	connected := map[string]int{}

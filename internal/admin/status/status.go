@@ -23,6 +23,7 @@ type Summary struct {
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
 	Gateways    []Gateway      `json:"gateways"`
+	Ingests     []Ingest       `json:"ingests"`
 	Channels    []Channel      `json:"channels"`
 	Accounts    []Account      `json:"accounts"`
 	Operators   []Operator     `json:"operators"`

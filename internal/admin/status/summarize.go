@@ -42,6 +42,7 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 		})
 	}
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
+	s.Ingests = ingestsOf(state)
 	s.addOperators(state)
 	s.addEngines(state.Engines)
 	s.addChannels(state, playlists)
