@@ -104,15 +104,17 @@ func TestEncodersThatReplaceEachOtherContinueOnePlaylist(t *testing.T) {
 
 	var proofs map[proof.Position]*proof.Proof
 	encoders := uint64(0)
-	connect := func(g *cluster.Node) *cluster.Process {
-		encoder := encodeClip(t, g.RTMPURL(c.StreamKey))
+	awaitNext := func() {
 		encoders++
 		awaitPlaylist(t, c.PlaylistURL, "240p", "a first segment", func(*m3u8.Media) bool { return true })
 		eventually(t, "a segment of the new encoder", func() bool {
 			proofs = v.review(0)
 			return proofs[v.next-1] != nil && proofs[v.next-1].Source.Broadcast == encoders
 		})
-		return encoder
+	}
+	connect := func(g *cluster.Node) *cluster.Process {
+		defer awaitNext()
+		return encodeClip(t, g.RTMPURL(c.StreamKey))
 	}
 	dropped := func(encoder *cluster.Process) {
 		eventually(t, "the replaced encoder to be dropped", func() bool { return encoder.State() != nil })
@@ -126,8 +128,10 @@ func TestEncodersThatReplaceEachOtherContinueOnePlaylist(t *testing.T) {
 	frozen.Signal(syscall.SIGSTOP)
 	crashed := connect(n.Gateways[1])
 	frozen.Signal(syscall.SIGCONT)
-	dropped(frozen)
+	n.awaitEncoders(c, "primary rtmp on air", "primary rtmp standby")
 	crashed.Kill()
+	awaitNext()
+	frozen.Kill()
 	connect(n.Gateways[0])
 
 	history, broadcast := v.history(), uint64(1)

@@ -286,7 +286,7 @@ func (b *Broadcast) stepDownIfDisplaced() {
 // ShouldMove reports whether the encoder should be asked to connect again, to the process that now has the ports.
 // A primary that is a standby is not, since it would come back as the newest encoder.
 func (b *Broadcast) ShouldMove() bool {
-	return closed(b.server.HandedOver) && (b.onAir || b.request.Backup)
+	return closed(b.server.HandedOver) && (b.request.Backup || !b.standby.active.Load())
 }
 
 // NoteMove says that the encoder has been asked to connect again. A standby then gives it the time for that.
