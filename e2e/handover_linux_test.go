@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"net"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,13 +18,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
-
-// startWithIngests starts a small network with ingest processes.
-func startWithIngests(t *testing.T, spec cluster.Spec) *network {
-	n := startNetwork(t, spec)
-	require.NoError(t, cluster.Start(bounded(t), n.Ingests...))
-	return n
-}
 
 // takeOver starts a successor to an ingest node's process, and waits until it has the ports.
 func takeOver(t *testing.T, node *cluster.Node, env ...string) *cluster.Process {
@@ -45,12 +37,6 @@ func takeOver(t *testing.T, node *cluster.Node, env ...string) *cluster.Process 
 func awaitRetired(t *testing.T, process *cluster.Process) {
 	eventually(t, "the old process to end", func() bool { return process.State() != nil })
 	require.True(t, process.State().Success())
-}
-
-func hostOfURL(t *testing.T, address string) string {
-	parsed, err := url.Parse(address)
-	require.NoError(t, err)
-	return parsed.Host
 }
 
 // keepKnocking connects to each of an ingest node's ports again and again, and allows no failure.
@@ -121,7 +107,7 @@ func TestAnOldIngestProcessOutlivesItsSuccessorAndStopsAtItsLimit(t *testing.T) 
 	takeOver(t, node).Kill()
 
 	impatient := takeOver(t, node, "TOMBOLA_INGEST_DRAIN_LIMIT=2s")
-	dropped := sendTo(t, asBackup(node.SRTURL(c.StreamKey)))
+	dropped := sendTo(t, node.BackupSRTURL(c.StreamKey))
 	n.awaitEncoders(c, "primary srt on air", "backup srt standby")
 	frozen := takeOver(t, node)
 	awaitRetired(t, impatient)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"os/exec"
 	"slices"
 	"strings"
@@ -22,6 +23,19 @@ import (
 
 var failoverRounds = flag.Int("failover-rounds", 0, "how often TestFailoverTimes tries each fault")
 
+// startWithIngests starts a network with ingest processes.
+func startWithIngests(t *testing.T, spec cluster.Spec) *network {
+	n := startNetwork(t, spec)
+	require.NoError(t, cluster.Start(bounded(t), n.Ingests...))
+	return n
+}
+
+func hostOfURL(t *testing.T, address string) string {
+	parsed, err := url.Parse(address)
+	require.NoError(t, err)
+	return parsed.Host
+}
+
 // sendTo starts an ffmpeg that sends a small picture to an RTMP or SRT URL until it is stopped.
 func sendTo(t *testing.T, url string) *cluster.Process {
 	source := samples.Encode(t, "loop.mp4", "-f lavfi -i testsrc2="+smallPicture+" "+withSound+" -t 8 -c:v libx264 -preset veryfast -g 30 -sc_threshold 0 -bf 0 -pix_fmt yuv420p")
@@ -30,10 +44,6 @@ func sendTo(t *testing.T, url string) *cluster.Process {
 		format = "mpegts"
 	}
 	return background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", source, "-c", "copy", "-f", format, url))
-}
-
-func asBackup(url string) string {
-	return strings.NewReplacer("/live/", "/backup/", "streamid=", "streamid=backup/").Replace(url)
 }
 
 // awaitEncoders waits until the channel's health lists exactly these, as in "backup srt standby" or "primary rtmp on air".
@@ -61,7 +71,7 @@ func TestPlayersPlayThroughTheSwitchToABackupAndBack(t *testing.T) {
 	c, players := n.createChannel("match", "--ladder", "240p:240:400"), openStockPlayers(t)
 	primary := playFilm(t, 0, 75, "-f", "flv", n.Ingests[0].RTMPURL(c.StreamKey))
 	require.Equal(t, "primary", h.await("broadcast.started/match/1")["encoder"])
-	playFilm(t, 0, 75, "-f", "mpegts", asBackup(n.Ingests[1].SRTURL(c.StreamKey)))
+	playFilm(t, 0, 75, "-f", "mpegts", n.Ingests[1].BackupSRTURL(c.StreamKey))
 	n.awaitEncoders(c, "primary rtmp on air", "backup srt standby")
 	awaitSegments(t, c, 3)
 	players.watch(c)
@@ -85,15 +95,18 @@ func TestPlayersPlayThroughTheSwitchToABackupAndBack(t *testing.T) {
 
 func TestAnEncoderThatRedialsIsHeldAndOrdersDropIt(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2})
+	n := startWithIngests(t, cluster.Spec{Ledgers: 1, Workers: 2, Ingests: 2})
 	for _, order := range []string{"rotate-key", "end", "suspend"} {
-		c := n.createChannel(order, "--ladder", "240p:240:400")
-		first := sendTo(t, n.Gateways[0].RTMPURL(c.StreamKey))
+		var urls manage.Channel
+		n.tombola("channel", "create", order, "--ladder", "240p:240:400", "--json").into(&urls)
+		c := channel{Name: order, StreamKey: urls.StreamKey}
+		require.NotEqual(t, hostOfURL(t, urls.RTMP), hostOfURL(t, urls.BackupRTMP))
+		first := sendTo(t, urls.RTMP)
 		n.awaitEncoders(c, "primary rtmp on air")
 		encoders := []*cluster.Process{sendTo(t, n.Gateways[1].SRTURL(c.StreamKey))}
 		eventually(t, "the first to be dropped", func() bool { return first.State() != nil })
-		encoders = append(encoders, sendTo(t, n.Gateways[0].RTMPURL(c.StreamKey)), sendTo(t, asBackup(c.RTMPURL)))
-		health := n.awaitEncoders(c, "primary srt on air", "primary rtmp standby", "backup rtmp standby")
+		encoders = append(encoders, sendTo(t, n.Gateways[0].RTMPURL(c.StreamKey)), sendTo(t, urls.BackupRTMP), sendTo(t, urls.BackupEncryptedSRT))
+		health := n.awaitEncoders(c, "primary srt on air", "primary rtmp standby", "backup rtmp standby", "backup srt standby")
 		require.EqualValues(t, 2, health.Broadcast)
 
 		n.tombola("channel", order, c.Name).ok()
@@ -167,10 +180,13 @@ func TestFailoverTimes(t *testing.T) {
 			var primaries, backups []*cluster.Process
 			for i := range 8 {
 				c := n.createChannel(fmt.Sprint(fault.name, "-", round, "-", i), "--ladder", "240p:240:400")
-				url := []func(*cluster.Node, string) string{(*cluster.Node).RTMPURL, (*cluster.Node).SRTURL}[i/4]
-				channels, primaries = append(channels, c), append(primaries, sendTo(t, url(first, c.StreamKey)))
+				url, backupURL := first.RTMPURL(c.StreamKey), second.BackupRTMPURL(c.StreamKey)
+				if i >= 4 {
+					url, backupURL = first.SRTURL(c.StreamKey), second.BackupSRTURL(c.StreamKey)
+				}
+				channels, primaries = append(channels, c), append(primaries, sendTo(t, url))
 				time.Sleep(rand.N(time.Second))
-				backups = append(backups, sendTo(t, asBackup(url(second, c.StreamKey))))
+				backups = append(backups, sendTo(t, backupURL))
 			}
 			awaitSegments(t, channels[7], 3)
 			var timers []func() (time.Duration, int)

@@ -73,10 +73,11 @@ func (r channelResult) Print(w io.Writer) {
 		securePush, plainPush = "", r.Push
 	}
 	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS push", securePush,
+		"Backup RTMPS", r.BackupRTMPS, "Backup encrypted SRT", r.BackupEncryptedSRT,
 		"Playlist", r.Playlist, "Watch", r.Watch, "Gateways", strings.Join(r.Gateways, ","))
 	if r.RTMP+r.SRT+plainPush != "" {
 		fmt.Fprintln(w, "\nThese reveal the stream key to the networks on the way, so use them only on one that you trust:")
-		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", plainPush)
+		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", plainPush, "Backup RTMP", r.BackupRTMP, "Backup SRT", r.BackupSRT)
 	}
 	if r.StreamKey != "" {
 		fmt.Fprintln(w, "\nThe stream key is secret, and cannot be shown again.")

@@ -35,9 +35,11 @@ type Ready struct {
 	// Watch and Playlist are the demo's.
 	Watch    string `json:"watch_url,omitempty"`
 	Playlist string `json:"playlist_url,omitempty"`
-	// RTMP and SRT lead to the channel that StudioWatch shows.
+	// The next four lead to the channel that StudioWatch shows.
 	RTMP        string `json:"rtmp_url"`
 	SRT         string `json:"srt_url"`
+	BackupRTMP  string `json:"backup_rtmp_url"`
+	BackupSRT   string `json:"backup_srt_url"`
 	StudioWatch string `json:"studio_watch_url"`
 	// Console holds the token that lets a browser in.
 	Console string `json:"console_url"`
@@ -49,8 +51,10 @@ type Ready struct {
 func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api string) Ready {
 	g, key := c.Gateways[0], account.StreamKey(ownChannel)
 	// A folder of an earlier release has no ingest process.
-	wayIn := slices.Concat(c.Ingests, c.Gateways)[0]
+	waysIn := slices.Concat(c.Ingests, c.Gateways)
+	wayIn, other := waysIn[0], waysIn[1%len(waysIn)]
 	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: wayIn.RTMPURL(key), SRT: wayIn.SRTURL(key), StudioWatch: g.URL() + "/watch/" + ownChannel, dir: o.Dir}
+	r.BackupRTMP, r.BackupSRT = other.BackupRTMPURL(key), other.BackupSRTURL(key)
 	r.Console, r.API = console, api
 	if o.Demo {
 		r.Watch, r.Playlist = g.URL()+"/watch/"+demoChannel, g.PlaylistURL(demoChannel)
@@ -66,7 +70,8 @@ func (r Ready) Print(w io.Writer) {
 		fmt.Fprintf(w, "  Watch the demo\t%s\n  or in any player\t%s\n", r.Watch, r.Playlist)
 		fmt.Fprintf(w, "  Check its proofs\t%s verify %s --dir %s\n\t\n", program, r.Playlist, dir)
 	}
-	fmt.Fprintf(w, "  Point an encoder at\t%s\n  or at\t%s\n  and watch it at\t%s\n\t\n", r.RTMP, r.SRT, r.StudioWatch)
+	fmt.Fprintf(w, "  Point an encoder at\t%s\n  or at\t%s\n  and watch it at\t%s\n", r.RTMP, r.SRT, r.StudioWatch)
+	fmt.Fprintf(w, "  Point a backup at\t%s\n\t\n", r.BackupRTMP)
 	fmt.Fprintf(w, "  See the network\t%s\n  or in a terminal\t%s status --dir %s\n", r.Console, program, dir)
 	fmt.Fprintf(w, "  Call its API at\t%s, with the token in %s\n\n", r.API, filepath.Join(r.dir, "cluster.json"))
 }

@@ -28,9 +28,10 @@ type Channel struct {
 	Push          string   `json:"push_url,omitempty" doc:"It uses HTTPS if a gateway has that."`
 	RTMP          string   `json:"rtmp_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer rtmps_url."`
 	SRT           string   `json:"srt_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer srt_encrypted_url."`
-	Playlist      string   `json:"playlist_url,omitempty"`
-	Watch         string   `json:"watch_url,omitempty"`
-	Gateways      []string `json:"gateways,omitempty"`
+	BackupURLs
+	Playlist string   `json:"playlist_url,omitempty"`
+	Watch    string   `json:"watch_url,omitempty"`
+	Gateways []string `json:"gateways,omitempty"`
 
 	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
 	PlaybackID     string         `json:"playback_id" doc:"The sub of its playback tokens. A later channel of the same name has another."`
@@ -135,7 +136,9 @@ func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Cha
 		return r
 	}
 	at := c.addresses(ctx, listed.Gateways)
-	at.preferIngests(c.liveness.ingests.sort(ctx, record.Name, listed.Ingests))
+	ingests := c.liveness.ingests.sort(ctx, record.Name, listed.Ingests)
+	at.preferIngests(ingests)
+	r.BackupURLs = backupURLs(at, ingests, record, key)
 	if r.Push = at.uploads + "/live/" + key + "/"; at.rtmp != "" {
 		r.RTMP = "rtmp://" + at.rtmp + "/live/" + key
 	}
