@@ -60,8 +60,8 @@ A new leader now sends its changes as they come, and 32 older disputes with each
 ### What it costs
 
 A gateway used to hear of a failed check from any node that it could reach. It now hears only what the leader has, directly or copied from another node.
-So if the accusing gateway reaches just one follower, and that follower reaches no other node, the bytes are not barred elsewhere until a referee has ruled, or the cut heals.
-The same holds for a bar that only the leader had, if that dies before another node has copied it.
+That missed a dispute on a node that was cut from the leader, so [gateways now poll such nodes](../../bugs/checks/failed-check-on-a-cut-off-node.md).
+A bar that only the leader had is lost for a while, if that dies before another node has copied it.
 A segment that is sent again has every job checked anyway, so those bytes then need two operators who collude.
 
 ## A wrong guess

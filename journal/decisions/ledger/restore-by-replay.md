@@ -76,6 +76,9 @@ Logs of released builds hold `Redo` commands, and their states count the lines o
 
 `ledger restore` imports a released backup with its change logs by running the frozen redo once, offline, with no `--reopen`. It still tells those logs' histories apart by their dates, but it stops and shows what it would leave out.
 
+At first `--to` redid the changes after a hole too, as `redo --skip-missing` had. That keeps more, but reaches a state that the ledger never had: if the hole hides a name's change of owner, later fundings reach the wrong one.
+They are now left out, and withdrawals and bans are carried over. A payout after the hole is shown as a warning, since its line has no id by which to carry it over once.
+
 ## What it cannot do
 
 - Copies of all archives that are stale look whole. Only the printed time shows it, which is why withdrawals wait for `release`.
