@@ -91,6 +91,24 @@ ingest:
   # Bounds the process, and so its encoders. 0 means an eighth of the memory of the machine, or of its cgroup.
   memory_mb: 0
 
+recorder:
+  network: network.json
+  # This recorder's key, from `tombola network issue recorder NAME`.
+  key: recorder.key
+  # Where segments wait while the store is slow or down.
+  dir: recorder-data
+  # The same for all recorders: a folder that exists, or s3://BUCKET/PREFIX?region=NAME&endpoint=URL. Only BUCKET is needed.
+  store: recordings
+  # The key of an S3 store. No other source of credentials is tried.
+  access_key: ""
+  secret_key: ""
+  # For gateways and the API, which read recordings here.
+  link: 127.0.0.1:7400
+  # The host:port at which others reach link. "" means link itself.
+  advertise_link: ""
+  # Bounds the process. 0 means a quarter of the memory of the machine, or of its cgroup.
+  memory_mb: 0
+
 # Referees read this section too.
 worker:
   network: network.json

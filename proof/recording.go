@@ -21,7 +21,9 @@ type Manifest struct {
 	Ready   bool
 	Entries uint32
 	// Pages has the hash of each Page's encoding.
-	Pages    []Hash
+	Pages []Hash
+	// EndsMs has, for each page, the sum of the durations of all entries up to its end.
+	EndsMs   []uint64
 	Recorder Certificate
 	Signed
 }
@@ -39,6 +41,12 @@ func (m *Manifest) Fields(c *canon.Codec) {
 	c.Bool(&m.Ready)
 	canon.U32(c, &m.Entries)
 	canon.List(c, &m.Pages, maxPages)
+	if c.Decoding() {
+		m.EndsMs = make([]uint64, len(m.Pages))
+	}
+	for i := range m.Pages {
+		canon.U64(c, &m.EndsMs[i])
+	}
 	m.Recorder.Fields(c)
 	c.Fixed(m.Signature[:])
 }
@@ -77,6 +85,16 @@ func (m *Manifest) CheckPage(index int, data []byte) (Page, error) {
 	}
 	if want := min(PageEntries, int(m.Entries)-index*PageEntries); len(page) != want {
 		return nil, fmt.Errorf("page %d has %d entries, not %d", index, len(page), want)
+	}
+	var end uint64
+	if index > 0 {
+		end = m.EndsMs[index-1]
+	}
+	for _, e := range page {
+		end += uint64(e.DurationMs)
+	}
+	if end != m.EndsMs[index] {
+		return nil, fmt.Errorf("page %d ends at %d ms, not %d", index, end, m.EndsMs[index])
 	}
 	return page, nil
 }

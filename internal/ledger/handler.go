@@ -88,6 +88,11 @@ var callers = map[string][]proof.Role{
 	api.PlaybackServiceRevokeSigningKeyProcedure:    owner,
 	api.PlaybackServiceCreatePlaybackTokenProcedure: owner,
 
+	api.RecorderServiceFollowProcedure:           {proof.RoleRecorder},
+	api.RecorderServiceListRecordersProcedure:    {proof.RoleGateway, proof.RoleAdmin},
+	api.LibraryServiceGetRetentionProcedure:      {proof.RoleRecorder},
+	api.LibraryServiceAnnounceRecordingProcedure: {proof.RoleRecorder},
+
 	api.DocketServiceFileDisputeProcedure:   {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceOfferEvidenceProcedure: {proof.RoleReferee, proof.RoleGateway},
 	api.DocketServiceListDisputesProcedure:  {proof.RoleReferee, proof.RoleLedger},
@@ -108,6 +113,8 @@ func (s *service) handler() http.Handler {
 	methods := http.NewServeMux()
 	methods.Handle(api.NewLedgerServiceHandler(s, options))
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
+	methods.Handle(api.NewRecorderServiceHandler(s, options))
+	methods.Handle(api.NewLibraryServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
 	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -23,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -95,6 +96,7 @@ func run(ctx context.Context, cfg Config) error {
 	playlists.Attach(node)
 	s.node, s.evidence.dir, s.docket = node, evidenceDir, disputes
 	s.edits.paidUntil = map[string]time.Time{}
+	s.roster = roster.New()
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -168,8 +170,8 @@ func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer,
 	return network, id, secret.Signer, nil
 }
 
-// serving says why this node cannot serve, if it cannot.
-func (s *service) serving() error {
+// groupsServe says why one of this node's replicas may be far behind, if one may.
+func (s *service) groupsServe() error {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		switch status := s.node.Status(g); {
 		case status.Stalled:
@@ -177,6 +179,14 @@ func (s *service) serving() error {
 		case !status.Serving:
 			return cmp.Or(s.node.Strangers(), fmt.Errorf("group %d is recovering or has no leader", g))
 		}
+	}
+	return nil
+}
+
+// serving says why this node cannot serve, if it cannot.
+func (s *service) serving() error {
+	if err := s.groupsServe(); err != nil {
+		return err
 	}
 	if s.machine.Stats().RoundMs == 0 {
 		return errors.New("the ledger has no rules yet")

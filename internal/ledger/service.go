@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -28,6 +29,7 @@ type service struct {
 	node        *raft.Node
 	machine     *money.Machine
 	playlists   *playlink.Server
+	roster      *roster.Roster
 	evidence    evidenceFolder
 	docket      *docket.Store
 	archive     *archive.Writer

@@ -43,8 +43,8 @@ func (t Tip) Preview() *Draft {
 	return &Draft{head: *t.Head, entries: slices.Clone(t.OpenPage), body: newPackBody()}
 }
 
-// Head returns the recording as the draft has it so far. Its manifest and pages are those of the last pack.
-func (d *Draft) Head() *Head { return &d.head }
+// NoteAnnounced records that events have been sent for that many lost gaps.
+func (d *Draft) NoteAnnounced(gaps uint32) { d.head.AnnouncedGaps = max(d.head.AnnouncedGaps, gaps) }
 
 // Add appends an entry that was listed at that time. blobs has its proof and its renditions, which the draft keeps.
 func (d *Draft) Add(e Entry, listed playlist.Time, blobs map[proof.Hash][]byte) {
@@ -108,24 +108,24 @@ func rank(rung proof.Profile) int {
 type Pack struct {
 	// Tip is the recording with this pack.
 	Tip
-	// Changed has the entries of the pages that the pack holds, by index.
-	Changed map[int][]Entry
-	parts   [][]byte
+	parts [][]byte
 }
 
 // Sign finishes the draft, as the recording's last pack if ready is set.
 func (d *Draft) Sign(network proof.Key, recorder *identity.Identity, ready bool) *Pack {
 	h, m := &d.head, &d.head.Manifest
-	pack := &Pack{Tip: Tip{Head: h}, Changed: map[int][]Entry{}}
+	pack := new(Pack)
+	h.pagesAtHand = map[int][]Entry{}
 	full := int(m.Entries) / proof.PageEntries
-	h.Pages, m.Pages = slices.Clone(h.Pages[:full]), slices.Clone(m.Pages[:full])
+	h.Pages, m.Pages, m.EndsMs = slices.Clone(h.Pages[:full]), slices.Clone(m.Pages[:full]), slices.Clone(m.EndsMs[:full])
 	ms, discontinuities := sums(d.entries)
 	ref := PageRef{StartMs: h.DurationMs - ms, Discontinuities: h.Discontinuities - discontinuities}
 	for page := range slices.Chunk(d.entries, proof.PageEntries) {
-		pack.Changed[len(h.Pages)], ref.Location = page, d.body.add(encodePage(page))
+		h.pagesAtHand[len(h.Pages)], ref.Location = page, d.body.add(encodePage(page))
 		h.Pages, m.Pages = append(h.Pages, ref), append(m.Pages, proof.Sum(canon.Marshal(new(Public(page)))))
 		ms, discontinuities := sums(page)
 		ref.StartMs, ref.Discontinuities = ref.StartMs+ms, ref.Discontinuities+discontinuities
+		m.EndsMs = append(m.EndsMs, ref.StartMs)
 	}
 	pack.OpenPage = d.entries[len(d.entries)/proof.PageEntries*proof.PageEntries:]
 	m.Ready, m.Entries, m.Recorder = ready, uint32(full*proof.PageEntries+len(d.entries)), *recorder.Certificate

@@ -70,7 +70,7 @@ func (c Cursor) Before(other Cursor) bool { return c.Compare(other) < 0 }
 // Next returns the cursor of the next position.
 func (c Cursor) Next() Cursor { return Cursor{c.RestoreEpoch, c.Position + 1} }
 
-// A Location is a range of bytes in one of a recording's packs. Pack is 0 for what a recorder has yet to store.
+// A Location is a range of bytes in one of a recording's packs. For what a recorder has yet to store, Pack is 0 and the rest means nothing.
 type Location struct {
 	Pack   uint32
 	Offset uint64
@@ -158,6 +158,11 @@ type Head struct {
 	// Next follows the last entry, and LastListed is when that was listed, on its playlist group's clock.
 	Next       Cursor
 	LastListed playlist.Time
+	// AnnouncedGaps counts the LostGaps for which an event is known to have been sent.
+	AnnouncedGaps uint32
+
+	// pagesAtHand has the newest pages, by index, if the head was made here.
+	pagesAtHand map[int][]Entry
 }
 
 // Closed reports whether the channel's next entry belongs to another recording.

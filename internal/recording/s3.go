@@ -72,7 +72,7 @@ func createObject(ctx context.Context, client *s3.Client, bucket, key string, pa
 	}
 	_, err := client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket: &bucket, Key: &key, Body: io.NewSectionReader(body, 0, size), ContentLength: &size, IfNoneMatch: new("*"),
-	}, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	})
 	if statusOf(err) == http.StatusPreconditionFailed {
 		return ErrExists
 	}

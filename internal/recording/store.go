@@ -38,6 +38,8 @@ type Store struct {
 	Create func(ctx context.Context, key string, parts [][]byte) error
 	// Folder is the store's, if it is one.
 	Folder string
+	// OnDelete, if set, is told of each recording that Delete has marked.
+	OnDelete func(Ref)
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -135,6 +137,9 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 	if index < 0 || index >= len(head.Pages) {
 		return nil, ErrNotFound
 	}
+	if entries := head.pagesAtHand[index]; entries != nil {
+		return entries, nil
+	}
 	at := head.Pages[index].Location
 	data, err := s.read(ctx, head.Ref, at)
 	if err != nil {
@@ -174,19 +179,24 @@ func (s *Store) read(ctx context.Context, ref Ref, at Location) ([]byte, error) 
 	return data, err
 }
 
+// Tip returns a recording's head, with its open page unless it is closed.
+func (s *Store) Tip(ctx context.Context, ref Ref) (tip Tip, err error) {
+	tip.Head, err = s.Head(ctx, ref)
+	if err == nil && !tip.Closed() && tip.Manifest.Entries%proof.PageEntries != 0 {
+		tip.OpenPage, err = s.Page(ctx, tip.Head, len(tip.Pages)-1)
+	}
+	return tip, err
+}
+
 // Newest returns the tip of a channel's newest recording. Its Head is nil if there is none.
-func (s *Store) Newest(ctx context.Context, channel Channel) (tip Tip, err error) {
+func (s *Store) Newest(ctx context.Context, channel Channel) (Tip, error) {
 	for ref, err := range s.Recordings(ctx, channel) {
-		if err == nil {
-			tip.Head, err = s.Head(ctx, ref)
+		if err != nil {
+			return Tip{}, err
 		}
-		if errors.Is(err, errNoPack) {
-			continue
+		if tip, err := s.Tip(ctx, ref); !errors.Is(err, errNoPack) {
+			return tip, err
 		}
-		if err == nil && !tip.Closed() && tip.Manifest.Entries%proof.PageEntries != 0 {
-			tip.OpenPage, err = s.Page(ctx, tip.Head, len(tip.Pages)-1)
-		}
-		return tip, err
 	}
 	return Tip{}, nil
 }
@@ -205,6 +215,9 @@ func (s *Store) Delete(ctx context.Context, ref Ref) error {
 			return err
 		}
 		if head.Deleted {
+			if s.OnDelete != nil {
+				s.OnDelete(ref)
+			}
 			return s.removeAll(ctx, ref, ref.packKey(head.Pack))
 		}
 		last := *head

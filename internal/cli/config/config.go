@@ -11,29 +11,32 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/ingestnode"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/worker"
 )
 
 // A File holds every role's settings. A node reads the section of its own role; a referee reads Worker.
 type File struct {
 	// Ops is the address of the private port, or empty for none.
-	Ops     string            `yaml:"ops"`
-	Log     Log               `yaml:"log"`
-	Ledger  ledger.Config     `yaml:"ledger"`
-	Gateway gateway.Config    `yaml:"gateway"`
-	Ingest  ingestnode.Config `yaml:"ingest"`
-	Worker  worker.Config     `yaml:"worker"`
+	Ops      string            `yaml:"ops"`
+	Log      Log               `yaml:"log"`
+	Ledger   ledger.Config     `yaml:"ledger"`
+	Gateway  gateway.Config    `yaml:"gateway"`
+	Ingest   ingestnode.Config `yaml:"ingest"`
+	Recorder recorder.Config   `yaml:"recorder"`
+	Worker   worker.Config     `yaml:"worker"`
 }
 
 // Defaults returns the settings of a node that has no file.
 func Defaults() *File {
 	return &File{
-		Ops:     "127.0.0.1:9470",
-		Log:     Log{Level: "info", Format: "text"},
-		Ledger:  ledger.Defaults(),
-		Gateway: gateway.Defaults(),
-		Ingest:  ingestnode.Defaults(),
-		Worker:  worker.Defaults(),
+		Ops:      "127.0.0.1:9470",
+		Log:      Log{Level: "info", Format: "text"},
+		Ledger:   ledger.Defaults(),
+		Gateway:  gateway.Defaults(),
+		Ingest:   ingestnode.Defaults(),
+		Recorder: recorder.Defaults(),
+		Worker:   worker.Defaults(),
 	}
 }
 
@@ -59,12 +62,17 @@ func Load(path string) (*File, error) {
 
 // anchor makes paths mean the same wherever the node is started from.
 func (f *File) anchor(dir string) {
-	for _, path := range []*string{
+	paths := []*string{
 		&f.Ledger.Network, &f.Ledger.Key, &f.Ledger.NetworkKey, &f.Ledger.Dir, &f.Ledger.Archive, &f.Ledger.ChangeLog,
 		&f.Gateway.Network, &f.Gateway.Key, &f.Gateway.Dir, &f.Gateway.TLSCert, &f.Gateway.TLSKey,
 		&f.Ingest.Network, &f.Ingest.Key, &f.Ingest.TLSCert, &f.Ingest.TLSKey,
+		&f.Recorder.Network, &f.Recorder.Key, &f.Recorder.Dir,
 		&f.Worker.Network, &f.Worker.Key, &f.Worker.Dir,
-	} {
+	}
+	if f.Recorder.StoreIsPath() {
+		paths = append(paths, &f.Recorder.Store)
+	}
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}

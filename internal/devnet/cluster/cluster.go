@@ -2,7 +2,7 @@
 // child processes. It serves `tombola dev`, the lab and the end-to-end tests.
 //
 // A cluster comes up in this order: Create or Open, Start the ledger nodes,
-// ApproveEngine, AddAccounts and AddOperators, Start the gateways, then ingest processes, referees and workers.
+// ApproveEngine, AddAccounts and AddOperators, Start the gateways, then ingest processes, recorders, referees and workers.
 package cluster
 
 import (
@@ -32,7 +32,7 @@ const layoutVersion = 1
 
 // A Spec says what a new cluster is made of.
 type Spec struct {
-	Ledgers, Gateways, Ingests, Referees, Workers int
+	Ledgers, Gateways, Ingests, Recorders, Referees, Workers int
 	// Engine is "builtin" unless set.
 	Engine string
 	// EngineCost is the builtin engine's CPU cost, as in identity.Network.
@@ -61,7 +61,7 @@ type Cluster struct {
 	// Admin calls the ledger with the admin's key.
 	Admin *client.Client
 
-	Ledgers, Gateways, Ingests, Referees, Workers []*Node
+	Ledgers, Gateways, Ingests, Recorders, Referees, Workers []*Node
 }
 
 type layout struct {
@@ -121,8 +121,11 @@ func Open(dir, binary string) (*Cluster, error) {
 
 // Nodes returns all nodes, in the order in which they start.
 func (c *Cluster) Nodes() []*Node {
-	return slices.Concat(c.Ledgers, c.Gateways, c.Ingests, c.Referees, c.Workers)
+	return slices.Concat(c.Ledgers, c.Gateways, c.Ingests, c.Recorders, c.Referees, c.Workers)
 }
+
+// Recordings is the folder that the recorders use as their store.
+func (c *Cluster) Recordings() string { return c.path("recordings") }
 
 // Node returns the node of that name, or nil.
 func (c *Cluster) Node(name string) *Node {
@@ -136,9 +139,9 @@ func (c *Cluster) Node(name string) *Node {
 
 func (s Spec) nodes() []*Node {
 	host := cmp.Or(s.Host, PrivateHost())
-	counts := map[Role]int{Ledger: s.Ledgers, Gateway: s.Gateways, Ingest: s.Ingests, Referee: s.Referees, Worker: s.Workers}
+	counts := map[Role]int{Ledger: s.Ledgers, Gateway: s.Gateways, Ingest: s.Ingests, Recorder: s.Recorders, Referee: s.Referees, Worker: s.Workers}
 	var nodes []*Node
-	for _, role := range []Role{Ledger, Gateway, Ingest, Referee, Worker} {
+	for _, role := range []Role{Ledger, Gateway, Ingest, Recorder, Referee, Worker} {
 		for i := range counts[role] {
 			n := &Node{Role: role, Index: i, Name: fmt.Sprintf("%s-%d", role, i+1), Host: host, Settings: Settings{}}
 			maps.Copy(n.Settings, s.Settings[role])
@@ -157,7 +160,7 @@ func assemble(dir, binary string, nodes []*Node) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Folder: Folder(dir), Binary: binary}
-	lists := map[Role]*[]*Node{Ledger: &c.Ledgers, Gateway: &c.Gateways, Ingest: &c.Ingests, Referee: &c.Referees, Worker: &c.Workers}
+	lists := map[Role]*[]*Node{Ledger: &c.Ledgers, Gateway: &c.Gateways, Ingest: &c.Ingests, Recorder: &c.Recorders, Referee: &c.Referees, Worker: &c.Workers}
 	for _, n := range nodes {
 		list, ok := lists[n.Role]
 		if !ok {
@@ -182,6 +185,11 @@ func (c *Cluster) write(spec Spec) error {
 	}
 	for _, sub := range []string{"accounts", "operators"} {
 		if err := os.MkdirAll(c.path(sub), 0o700); err != nil {
+			return err
+		}
+	}
+	if len(c.Recorders) > 0 {
+		if err := os.MkdirAll(c.Recordings(), 0o700); err != nil {
 			return err
 		}
 	}

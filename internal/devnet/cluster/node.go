@@ -22,11 +22,12 @@ type Role string
 
 // The roles, in the order in which they start.
 const (
-	Ledger  Role = "ledger"
-	Gateway Role = "gateway"
-	Ingest  Role = "ingest"
-	Referee Role = "referee"
-	Worker  Role = "worker"
+	Ledger   Role = "ledger"
+	Gateway  Role = "gateway"
+	Ingest   Role = "ingest"
+	Recorder Role = "recorder"
+	Referee  Role = "referee"
+	Worker   Role = "worker"
 )
 
 // A node's ports follow its first, in this order.
@@ -41,7 +42,7 @@ const (
 // Ports says how many consecutive ports a node of this role takes.
 func (r Role) Ports() int {
 	switch r {
-	case Ledger:
+	case Ledger, Recorder:
 		return linkPort + 1
 	case Gateway, Ingest:
 		return srtPort + 1
@@ -139,7 +140,7 @@ func (n *Node) create(network *proof.Signer) error {
 		return err
 	}
 	id := identity.New()
-	roles := map[Role]proof.Role{Ledger: proof.RoleLedger, Gateway: proof.RoleGateway, Ingest: proof.RoleIngest, Referee: proof.RoleReferee}
+	roles := map[Role]proof.Role{Ledger: proof.RoleLedger, Gateway: proof.RoleGateway, Ingest: proof.RoleIngest, Recorder: proof.RoleRecorder, Referee: proof.RoleReferee}
 	if role, ok := roles[n.Role]; ok {
 		id = identity.Issue(network, role, n.Name)
 	}
@@ -164,6 +165,8 @@ func (n *Node) WriteConfig() error {
 		})
 	case Ingest:
 		maps.Copy(section, Settings{"host": n.Host, "rtmp": n.listen(rtmpPort), "srt": n.listen(srtPort)})
+	case Recorder:
+		maps.Copy(section, Settings{"dir": "data", "store": "../../recordings", "link": n.listen(linkPort), "advertise_link": n.Link()})
 	default:
 		name, section["dir"] = Worker, "data"
 	}

@@ -176,7 +176,7 @@ func (c *Cluster) Stop(ctx context.Context) error {
 	return errors.Join(
 		Stop(ctx, c.Ingests...),
 		Stop(ctx, c.Gateways...),
-		Stop(ctx, slices.Concat(c.Workers, c.Referees)...),
+		Stop(ctx, slices.Concat(c.Workers, c.Referees, c.Recorders)...),
 		Stop(ctx, c.Ledgers...),
 	)
 }

@@ -147,7 +147,18 @@ func (s *Store) fetchSegment(channel string, entry *playlist.Entry, hash proof.H
 	if seg := s.cache.find(channel, hash, ""); seg != nil {
 		return seg, nil
 	}
-	ctx, cancel := context.WithTimeout(s.life, fetchLimit)
+	data, err := s.Fetch(s.life, channel, entry, hash)
+	if err != nil {
+		return nil, err
+	}
+	seg := &segment{channel: channel, blobs: []Blob{{hash, data}}, lingerUntil: entry.Until.Add(fetchedGrace)}
+	s.cache.lend(seg, func() {})()
+	return seg, nil
+}
+
+// Fetch gets one of an entry's blobs from another gateway, and keeps no copy. It is all that a recorder uses of a store.
+func (s *Store) Fetch(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	found, err := awaitingLinks(ctx, func() (answer, error) { return s.fetch(ctx, channel, hash, entry.Holders) })
 	if err != nil {
@@ -157,9 +168,7 @@ func (s *Store) fetchSegment(channel string, entry *playlist.Entry, hash proof.H
 		return nil, fmt.Errorf("%w (%w)", ErrUnreachable, err)
 	}
 	fetchedBytes.Add(float64(len(found.data)))
-	seg := &segment{channel: channel, blobs: []Blob{{hash, found.data}}, lingerUntil: entry.Until.Add(fetchedGrace)}
-	s.cache.lend(seg, func() {})()
-	return seg, nil
+	return found.data, nil
 }
 
 // Run keeps the links to other gateways, drops expired bytes and replaces lost copies, until ctx ends.

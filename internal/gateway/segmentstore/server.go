@@ -17,27 +17,31 @@ const (
 	heartbeatBytes    = 32 << 10
 )
 
-// Protocol answers other gateways on the link port.
+// Protocol answers other gateways, and recorders, on the link port.
 func (s *Store) Protocol() transport.Protocol {
 	return transport.Protocol{Family: protocol, Limits: limits, Serve: s.serve}
 }
 
 func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
 	peer := conn.Peer()
-	if peer.Role != proof.RoleGateway {
-		return errors.New("only a gateway may use the store")
+	if peer.Role != proof.RoleGateway && peer.Role != proof.RoleRecorder {
+		return errors.New("only a gateway or a recorder may use the store")
 	}
 	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered()})
 	for err == nil {
 		var frame transport.Frame
 		if frame, err = conn.Next(); err == nil {
-			err = s.respond(conn, peer.Name, frame)
+			err = s.respond(conn, frame)
 		}
 	}
 	return err
 }
 
-func (s *Store) respond(conn *transport.Conn, peer string, frame transport.Frame) error {
+func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
+	var gateway string // A recorder may only fetch, and takes no copies.
+	if peer := conn.Peer(); peer.Role == proof.RoleGateway {
+		gateway = peer.Name
+	}
 	switch frame.Kind {
 	case kindPing:
 		return s.reply(conn, true)
@@ -46,11 +50,14 @@ func (s *Store) respond(conn *transport.Conn, peer string, frame transport.Frame
 		if err := frame.Decode(&m); err != nil {
 			return err
 		}
-		if seg := s.cache.find(m.channel, m.hash, peer); seg != nil {
+		if seg := s.cache.find(m.channel, m.hash, gateway); seg != nil {
 			return s.reply(conn, true, seg.blobs[seg.blob(m.hash)].Data)
 		}
 		return s.reply(conn, false)
 	case kindCopy:
+		if gateway == "" {
+			return errors.New("only a gateway may leave a copy")
+		}
 		ok, err := s.takeCopy(conn, frame)
 		if err != nil {
 			return err

@@ -313,9 +313,11 @@ type Head struct {
 	ListedGaps      uint32 `protobuf:"varint,11,opt,name=listed_gaps,json=listedGaps" json:"listed_gaps,omitempty"`
 	LostGaps        uint32 `protobuf:"varint,12,opt,name=lost_gaps,json=lostGaps" json:"lost_gaps,omitempty"`
 	// Where the channel's next entry goes on from.
-	RestoreEpoch  uint64 `protobuf:"varint,13,opt,name=restore_epoch,json=restoreEpoch" json:"restore_epoch,omitempty"`
-	NextPosition  uint64 `protobuf:"varint,14,opt,name=next_position,json=nextPosition" json:"next_position,omitempty"`
-	LastListed    uint64 `protobuf:"varint,15,opt,name=last_listed,json=lastListed" json:"last_listed,omitempty"`
+	RestoreEpoch uint64 `protobuf:"varint,13,opt,name=restore_epoch,json=restoreEpoch" json:"restore_epoch,omitempty"`
+	NextPosition uint64 `protobuf:"varint,14,opt,name=next_position,json=nextPosition" json:"next_position,omitempty"`
+	LastListed   uint64 `protobuf:"varint,15,opt,name=last_listed,json=lastListed" json:"last_listed,omitempty"`
+	// An event has been sent for this many of the lost gaps.
+	AnnouncedGaps uint32 `protobuf:"varint,16,opt,name=announced_gaps,json=announcedGaps" json:"announced_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +457,13 @@ func (x *Head) GetLastListed() uint64 {
 	return 0
 }
 
+func (x *Head) GetAnnouncedGaps() uint32 {
+	if x != nil {
+		return x.AnnouncedGaps
+	}
+	return 0
+}
+
 var File_tombola_recording_v1_pack_proto protoreflect.FileDescriptor
 
 const file_tombola_recording_v1_pack_proto_rawDesc = "" +
@@ -481,7 +490,7 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\aPageRef\x12:\n" +
 	"\blocation\x18\x01 \x01(\v2\x1e.tombola.recording.v1.LocationR\blocation\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\x12(\n" +
-	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\x94\x04\n" +
+	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xbb\x04\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.tombola.recording.v1.PageRefR\x05pages\x12\x18\n" +
@@ -501,7 +510,8 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\rrestore_epoch\x18\r \x01(\x04R\frestoreEpoch\x12#\n" +
 	"\rnext_position\x18\x0e \x01(\x04R\fnextPosition\x12\x1f\n" +
 	"\vlast_listed\x18\x0f \x01(\x04R\n" +
-	"lastListedBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"lastListed\x12%\n" +
+	"\x0eannounced_gaps\x18\x10 \x01(\rR\rannouncedGapsBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_tombola_recording_v1_pack_proto_rawDescOnce sync.Once

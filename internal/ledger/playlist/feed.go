@@ -1,0 +1,31 @@
+package playlist
+
+import "github.com/tombola-live/tombola/proof"
+
+// AppendActive appends the channels that are on air, or still have entries.
+func (m *Machine) AppendActive(names []string) []string {
+	for _, ch := range m.timerHeap {
+		names = append(names, ch.name)
+	}
+	return names
+}
+
+// A Feed is what one who follows a channel's listings needs.
+type Feed struct {
+	Now Time
+	// Change is nil if the channel has never broadcast.
+	Change []byte
+	// Lifetime is how long before its Until an entry was listed.
+	Lifetime Time
+	// BroadcastStart is the first position of the newest broadcast.
+	BroadcastStart proof.Position
+}
+
+// Feed is for a follower that has every position before next.
+func (m *Machine) Feed(channel string, next proof.Position) Feed {
+	ch := m.channels[channel]
+	if !ch.hasBroadcast() {
+		return Feed{Now: m.now}
+	}
+	return Feed{m.now, ch.shown.change(next), ch.lifetime, ch.broadcast.Next}
+}

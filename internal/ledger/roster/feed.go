@@ -1,0 +1,141 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Playlists are a node's replicas of the playlist groups.
+type Playlists interface {
+	Active() []string
+	Feed(channel string, next proof.Position) playlist.Feed
+	// Date is the present one, in Unix ms.
+	Date() int64
+}
+
+// Money is its replica of the money group.
+type Money interface {
+	RecorderFeed() (*pb.Feed, error)
+	RecordedChannel(name string) *pb.Channel
+}
+
+// Feed answers a recorder whose progress has just been heard.
+func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Feed, error) {
+	feed, err := money.RecorderFeed()
+	if err != nil {
+		return nil, err
+	}
+	active, date := playlists.Active(), playlists.Date()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	caller := r.members[recorder]
+	if caller == nil {
+		return nil, errWarmingUp
+	}
+	feed.Recorders = r.recorders()
+	r.dropStalePairs(feed.Recorders, len(active))
+	channels := slices.Collect(maps.Keys(caller.progress))
+	for _, name := range active {
+		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
+			continue
+		}
+		if record := money.RecordedChannel(name); record != nil && caller.progress[channelOf(record)] == nil {
+			channels = append(channels, channelOf(record))
+		}
+	}
+	for _, channel := range channels {
+		var next proof.Position
+		if cursor := caller.progress[channel].GetNext(); cursor.GetRestoreEpoch() == feed.RestoreEpoch {
+			next = proof.Position(cursor.GetPosition())
+		}
+		listed := playlists.Feed(channel.Name, next)
+		one := &pb.ChannelFeed{Channel: channel.Proto(), Clock: uint64(listed.Now), Duty: r.duty(recorder, channel.Name, feed.Recorders)}
+		if record := money.RecordedChannel(channel.Name); channelOf(record) == channel && one.Duty != pb.ChannelFeed_DUTY_NONE {
+			addListings(one, listed, record.Settings.GetRecording(), date)
+		}
+		one.OthersStored, one.OthersHeld = r.othersProgress(caller, channel)
+		feed.Channels = append(feed.Channels, one)
+	}
+	return feed, nil
+}
+
+func channelOf(record *pb.Channel) recording.Channel {
+	return recording.Channel{Account: record.GetAccount(), Name: record.GetName(), CreationID: record.GetCreationId()}
+}
+
+func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.RecordingSettings, date int64) {
+	feed.Change, feed.Lifetime, feed.BroadcastStart = listed.Change, uint64(listed.Lifetime), uint64(listed.BroadcastStart)
+	feed.RecordedSince = feed.Clock - min(uint64(max(date-setting.GetSinceUnixMs(), 0)), feed.Clock)
+	feed.Renditions = setting.GetRenditions().GetNames()
+}
+
+// dropStalePairs empties the cache when a recorder has come or gone, or most of its channels are no longer active.
+func (r *Roster) dropStalePairs(recorders []*pb.Recorder, active int) {
+	var present []string
+	for _, recorder := range recorders {
+		if !recorder.Absent {
+			present = append(present, recorder.Name)
+		}
+	}
+	if !slices.Equal(present, r.present) || len(r.pairs) > 4*active {
+		r.present = present
+		clear(r.pairs)
+	}
+}
+
+func (r *Roster) duty(recorder, channel string, recorders []*pb.Recorder) pb.ChannelFeed_Duty {
+	pair, known := r.pairs[channel]
+	if !known {
+		order := recording.Order(recorders, channel)
+		for i := range min(len(order), len(pair)) {
+			pair[i] = order[i].Name
+		}
+		r.pairs[channel] = pair
+	}
+	switch recorder {
+	case pair[0]:
+		return pb.ChannelFeed_DUTY_OWNER
+	case pair[1]:
+		return pb.ChannelFeed_DUTY_BACKUP
+	}
+	return pb.ChannelFeed_DUTY_NONE
+}
+
+// othersProgress returns how far any other recorder knows the channel to be stored, and the first segment that one may yet store.
+func (r *Roster) othersProgress(caller *member, channel recording.Channel) (stored, held *pb.Cursor) {
+	for _, m := range r.members {
+		if m == caller {
+			continue
+		}
+		if theirs := m.progress[channel].GetStored(); before(stored, theirs) {
+			stored = theirs
+		}
+		if theirs := m.held(channel); theirs != nil && (held == nil || before(theirs, held)) {
+			held = theirs
+		}
+	}
+	return stored, held
+}
+
+func (m *member) held(channel recording.Channel) *pb.Cursor {
+	progress := m.progress[channel]
+	switch {
+	case m.progress == nil && !m.absent():
+		return new(pb.Cursor) // It tells its progress to other nodes, and may hold anything.
+	case progress == nil:
+		return nil
+	case !m.absent(), progress.OnDisk && time.Since(m.heard) < diskPatience:
+		return progress.Held
+	}
+	return nil
+}
+
+func before(a, b *pb.Cursor) bool {
+	return recording.CursorFromProto(a).Before(recording.CursorFromProto(b))
+}

@@ -1,0 +1,106 @@
+// Package roster is one ledger node's memory of the recorders. It shares the recorded channels among them, and gives each its feed.
+//
+// Nothing here is replicated. If two nodes disagree on a channel's owner, its store still takes each pack only once.
+package roster
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/recording"
+)
+
+const (
+	// CallEvery is how often a recorder calls each node.
+	CallEvery = 500 * time.Millisecond
+	// absentAfter is the silence after which a recorder's channels go to others.
+	absentAfter = 6 * CallEvery
+	// A node that has heard nobody for warmUp, as after a start or a pause, listens for as long before it judges who is absent.
+	warmUp = 3 * CallEvery
+	// diskPatience is how long others wait for an absent recorder that has the only copy of a segment on its disk.
+	diskPatience = 5 * time.Minute
+)
+
+var errWarmingUp = errors.New("this node has yet to hear all recorders")
+
+// A Roster may be called by any goroutine.
+type Roster struct {
+	mu      sync.Mutex
+	members map[string]*member
+	// The node has heard calls without a break from listeningSince until lastCall.
+	listeningSince, lastCall time.Time
+	// pairs has each active channel's owner and backup, among the recorders that were present when it was filled.
+	pairs   map[string][2]string
+	present []string
+}
+
+type member struct {
+	*pb.Recorder
+	heard time.Time
+	// progress is nil if its last call had none.
+	progress map[recording.Channel]*pb.Progress
+}
+
+// New returns a roster that knows of no recorder.
+func New() *Roster { return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}} }
+
+// Hear takes a recorder's call. It fails if the node cannot give that recorder a feed.
+func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
+	if call.Recorder == nil {
+		return money.Refuse(money.Invalid, "the call does not describe its recorder")
+	}
+	m := &member{Recorder: call.Recorder, heard: time.Now()}
+	m.Name, m.Absent = name, false
+	if call.HasProgress {
+		m.progress = make(map[recording.Channel]*pb.Progress, len(call.Progress))
+		for _, p := range call.Progress {
+			m.progress[recording.ChannelFromProto(p.Channel)] = p
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, other := range r.members {
+		if other.Name != name && !other.absent() && other.StoreId != m.StoreId {
+			return money.Refuse(money.Unmet, "recorder %q has another store; all recorders must share one bucket, or one folder", other.Name)
+		}
+	}
+	if m.heard.Sub(r.lastCall) > warmUp {
+		r.listeningSince = m.heard
+	}
+	if r.members[name], r.lastCall = m, m.heard; m.heard.Sub(r.listeningSince) < warmUp {
+		return errWarmingUp
+	}
+	return nil
+}
+
+func (m *member) absent() bool { return time.Since(m.heard) > absentAfter }
+
+// Forget drops the recorders whose keys are revoked.
+func (r *Roster) Forget(revoked func(name string) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.members, func(name string, _ *member) bool { return revoked(name) })
+}
+
+// Recorders returns all that have called, by name.
+func (r *Roster) Recorders() []*pb.Recorder {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.recorders()
+}
+
+func (r *Roster) recorders() (all []*pb.Recorder) {
+	for _, name := range slices.Sorted(maps.Keys(r.members)) {
+		described := proto.CloneOf(r.members[name].Recorder)
+		described.Absent = r.members[name].absent()
+		all = append(all, described)
+	}
+	return all
+}

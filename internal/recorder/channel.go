@@ -1,0 +1,177 @@
+package recorder
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// stalledAfter is how long a recorder waits for others to store an overdue segment that they have too. Any sooner would double the load on a slow store.
+const stalledAfter = 30 * time.Second
+
+// A view is what the last feed said of a channel.
+type view struct {
+	// next follows the last position that was listed.
+	next  recording.Cursor
+	clock playlist.Time
+	// epochSeen is the clock at the first feed of next's epoch.
+	epochSeen playlist.Time
+	// recordedSince is when recording was turned on.
+	recordedSince playlist.Time
+	// othersHeld is the first segment that another recorder may yet store, or nil.
+	othersHeld *recording.Cursor
+}
+
+// othersHoldBefore reports whether another recorder may yet store something that comes before a cursor.
+func (v *view) othersHoldBefore(c recording.Cursor) bool {
+	return v.clock == 0 || v.othersHeld != nil && v.othersHeld.Before(c)
+}
+
+// A channel is one that the recorder follows.
+type channel struct {
+	recording.Channel
+	view
+	owned bool
+	// lastListed is when the newest entry was.
+	lastListed playlist.Time
+
+	// queue has the segments from stored on, in order. It may have holes.
+	queue  []*segment
+	stored recording.Cursor
+	// othersAdvanced is when another recorder last stored something.
+	othersAdvanced time.Time
+
+	// tip is that of the newest recording, as of tipRead, which is zero before the first reading.
+	tip       recording.Tip
+	tipRead   time.Time
+	announced announcedGaps
+
+	writing   bool
+	nextWrite time.Time
+	// failures counts the writes that have failed in a row.
+	failures int
+}
+
+// apply takes the channel's part of a feed, and returns the segments that are new.
+func (c *channel) apply(epoch uint64, feed *v1.ChannelFeed) (added []*segment, err error) {
+	var change playlistv1.Change
+	if err := proto.Unmarshal(feed.Change, &change); err != nil {
+		return nil, fmt.Errorf("the feed of channel %q: %w", c.Name, err)
+	}
+	if epoch != c.next.RestoreEpoch || c.clock == 0 {
+		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playlist.Time(feed.Clock)}
+		c.lastListed = c.epochSeen
+	}
+	c.owned, c.clock, c.othersHeld = feed.Duty == v1.ChannelFeed_DUTY_OWNER, playlist.Time(feed.Clock), nil
+	if feed.OthersHeld != nil {
+		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
+	}
+	if stored := recording.CursorFromProto(feed.OthersStored); c.stored.Before(stored) {
+		c.advance(stored)
+		c.othersAdvanced = time.Now()
+	}
+	for _, seg := range segmentsOf(feed, &change, c.next) {
+		c.lastListed = max(c.lastListed, seg.at)
+		if !seg.cursor().Before(c.next) && c.insert(seg) {
+			added = append(added, seg)
+		}
+	}
+	if len(feed.Change) > 0 {
+		c.next.Position = max(c.next.Position, proof.Position(change.From)+proof.Position(len(change.Entries)))
+		c.recordedSince = playlist.Time(feed.RecordedSince)
+	}
+	return added, nil
+}
+
+func (c *channel) find(cursor recording.Cursor) (index int, found bool) {
+	return slices.BinarySearchFunc(c.queue, cursor, func(seg *segment, cursor recording.Cursor) int { return seg.cursor().Compare(cursor) })
+}
+
+// insert queues a segment, unless it is stored or queued already.
+func (c *channel) insert(seg *segment) bool {
+	i, found := c.find(seg.cursor())
+	if found || seg.cursor().Before(c.stored) {
+		return false
+	}
+	c.queue = slices.Insert(c.queue, i, seg)
+	return true
+}
+
+// advance notes that all before a cursor is in the store.
+func (c *channel) advance(stored recording.Cursor) {
+	if c.stored.Before(stored) {
+		c.stored = stored
+	}
+	n, _ := c.find(c.stored)
+	c.drop(n)
+}
+
+// setTip takes a tip that was the newest at that time, or later.
+func (c *channel) setTip(tip recording.Tip, asOf time.Time) {
+	if c.tip, c.tipRead = tip, asOf; tip.Head != nil {
+		c.advance(tip.Next)
+	}
+}
+
+// drop lets the first n segments go.
+func (c *channel) drop(n int) {
+	for _, seg := range c.queue[:n] {
+		seg.release()
+	}
+	c.queue = slices.Delete(c.queue, 0, n)
+}
+
+func (c *channel) progress() *v1.Progress {
+	p := &v1.Progress{Channel: c.Proto(), Next: c.next.Proto(), Stored: c.stored.Proto()}
+	if i := slices.IndexFunc(c.queue, func(seg *segment) bool { return seg.place != nowhere }); i >= 0 {
+		p.Held = c.queue[i].cursor().Proto()
+	}
+	p.OnDisk = slices.ContainsFunc(c.queue, func(seg *segment) bool { return seg.place == onDisk })
+	return p
+}
+
+// tipIsCurrent reports whether no later pack is known of.
+func (c *channel) tipIsCurrent() bool {
+	return c.failures == 0 && c.tipRead.After(c.othersAdvanced)
+}
+
+func isOpen(tip recording.Tip) bool { return tip.Head != nil && !tip.Closed() }
+
+// shouldWrite reports whether it is this recorder's turn to go to the store.
+func (c *channel) shouldWrite() bool {
+	if time.Now().Before(c.nextWrite) {
+		return false
+	}
+	if len(c.queue) == 0 {
+		return c.owned && (!c.tipIsCurrent() || isOpen(c.tip) && c.graceIsOver(c.tip.Head))
+	}
+	first := c.queue[0]
+	if c.owned {
+		return first.place != atGateways || !c.tipIsCurrent()
+	}
+	othersWillStore := c.othersHoldBefore(first.cursor().Next()) && time.Since(later(c.othersAdvanced, first.since)) < stalledAfter
+	return first.place != atGateways && time.Now().After(first.overdue) && !othersWillStore
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
+func (c *channel) finished() bool {
+	if len(c.queue) > 0 || c.clock < c.lastListed.Add(2*grace) {
+		return false
+	}
+	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)
+}

@@ -1,0 +1,177 @@
+package recorder
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file decides what a channel's next pack holds. It does no I/O.
+//
+// One rule keeps a segment from being given up too soon: a recorder writes nothing past a segment that it lacks,
+// and ends no recording there, while another recorder may yet store that segment.
+
+const (
+	// grace is the minute within which a broadcast may resume, and the time until its first segment is listed.
+	grace = time.Minute + 5*time.Second
+	// longestRecording ends that of a channel that never goes off air. The next begins with the next segment.
+	longestRecording = 24 * time.Hour
+	// A pack takes no more segments once it has maxPackBytes.
+	maxPackBytes = 64 << 20
+)
+
+// A plan is a pack, before its bytes are gathered.
+type plan struct {
+	// begins says that it is the first of a recording, and ends that it is the last.
+	begins, ends bool
+	private      bool
+	steps        []step
+	// bytes is about the size of the steps' blobs, and spooledBytes of those that are on the disk.
+	bytes, spooledBytes int64
+
+	// The rest is the recording's state after the steps.
+	next       recording.Cursor
+	lastListed playlist.Time
+	durationMs uint64
+}
+
+// A step is one entry of a plan.
+type step struct {
+	entry  recording.Entry
+	listed playlist.Time
+	// segment is nil for a position that the recorder never heard of.
+	segment *segment
+	// blobs is nil for a gap, and until a spooled segment has been read back.
+	blobs map[proof.Hash][]byte
+}
+
+func (p *plan) empty() bool { return len(p.steps) == 0 && !p.ends }
+
+// planPack plans the pack that follows a head, which is nil if the channel has no recording. No segment is before the head's end.
+func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *plan {
+	p := new(plan)
+	switch {
+	case head != nil && !head.Closed():
+		p.private, p.next, p.lastListed, p.durationMs = head.Private, head.Next, head.LastListed, head.DurationMs
+	case len(queue) == 0, v.othersHoldBefore(queue[0].cursor()):
+		return p
+	default:
+		p.begin(head, queue[0])
+	}
+	if len(queue) == 0 && v.graceIsOver(head) {
+		p.end(v.next, v.recordedSince)
+	}
+	for _, seg := range queue {
+		if p.bytes >= maxBytes || !p.add(seg, v) {
+			break
+		}
+	}
+	return p
+}
+
+// graceIsOver reports whether a recording can end, if this recorder has no more segments for it.
+func (v *view) graceIsOver(head *recording.Head) bool {
+	last := head.LastListed
+	if head.Next.RestoreEpoch != v.next.RestoreEpoch {
+		last = v.epochSeen // The clock has gone back, and the ledger's outage is not the broadcaster's.
+	}
+	return v.clock > last.Add(grace) && v.othersHeld == nil
+}
+
+// begin starts a recording for a segment, after the channel's last one.
+func (p *plan) begin(last *recording.Head, first *segment) {
+	p.begins, p.private, p.lastListed = true, first.entry.Private, first.at
+	p.next = recording.Cursor{RestoreEpoch: first.epoch, Position: first.firstExpected}
+	if last != nil && p.next.Before(last.Next) {
+		p.next = last.Next
+	}
+}
+
+// add takes the queue's next segment, and reports whether the plan can go on.
+func (p *plan) add(seg *segment, v *view) bool {
+	at := seg.cursor()
+	switch {
+	case seg.place == atGateways:
+		return false
+	case seg.epoch != p.next.RestoreEpoch && len(p.steps) > 0:
+		return false // The next pack begins with it, unless it is left from a backup.
+	case seg.place == nowhere && v.othersHoldBefore(at.Next()):
+		return false
+	case at != p.next && v.othersHoldBefore(at):
+		return false
+	case !p.goesOnWith(seg):
+		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince)
+		return false
+	}
+	p.loseUntil(at)
+	entry := recording.Entry{Cursor: at, DurationMs: seg.entry.DurationMs, Discontinuity: seg.entry.Discontinuity, Listing: seg.entry.Listing}
+	switch {
+	case seg.entry.Gap():
+		entry.Gap, entry.DurationMs = proof.GapListed, cmp.Or(entry.DurationMs, nominalMs)
+	case seg.place == nowhere:
+		entry.Gap = proof.GapLost
+	case seg.place == onDisk:
+		p.bytes, p.spooledBytes = p.bytes+seg.bytes(), p.spooledBytes+seg.bytes()
+	default:
+		p.bytes += seg.bytes()
+	}
+	p.append(step{entry, seg.at, seg, seg.blobs})
+	return true
+}
+
+func (p *plan) append(s step) {
+	p.steps = append(p.steps, s)
+	p.next, p.lastListed, p.durationMs = s.entry.Next(), s.listed, p.durationMs+uint64(s.entry.DurationMs)
+}
+
+// goesOnWith reports whether a segment belongs to the plan's recording.
+func (p *plan) goesOnWith(seg *segment) bool {
+	switch {
+	case !seg.entry.Gap() && seg.entry.Private != p.private:
+		return false
+	case p.durationMs >= uint64(longestRecording.Milliseconds()):
+		return false
+	case seg.epoch != p.next.RestoreEpoch:
+		return true
+	}
+	missed := playlist.Time(seg.entry.Position - p.next.Position)
+	if wasTurnedOff := missed > 0 && seg.recordedSince > p.lastListed; wasTurnedOff {
+		return false
+	}
+	return seg.at <= p.lastListed.Add(grace)+missed*nominalMs
+}
+
+// end makes the pack its recording's last. The positions up to a cursor were its too, unless recording was off meanwhile.
+func (p *plan) end(until recording.Cursor, recordedSince playlist.Time) {
+	if until.RestoreEpoch != p.next.RestoreEpoch || recordedSince <= p.lastListed {
+		p.loseUntil(until)
+	}
+	p.ends = true
+}
+
+// loseUntil adds a lost entry for each position before a cursor. One stands for whatever was listed just before a restore.
+func (p *plan) loseUntil(until recording.Cursor) {
+	if p.next.RestoreEpoch < until.RestoreEpoch {
+		until = p.next.Next()
+	}
+	for p.next.Before(until) {
+		// Nobody knows what became of the timestamps meanwhile.
+		lost := recording.Entry{Cursor: p.next, DurationMs: nominalMs, Gap: proof.GapLost, Discontinuity: p.next.Next() == until}
+		p.append(step{entry: lost, listed: p.lastListed})
+	}
+}
+
+// leftFromBackup counts the segments at the front of a queue that only came back with a backup of the ledger. No gateway has their bytes.
+func leftFromBackup(head *recording.Head, queue []*segment) (n int) {
+	for _, seg := range queue {
+		epochIsRecorded := head != nil && head.Next.RestoreEpoch == seg.epoch
+		if epochIsRecorded || !seg.mayPredateRestore || seg.place != nowhere && !seg.entry.Gap() {
+			break
+		}
+		n++
+	}
+	return n
+}

@@ -1,0 +1,111 @@
+package recorder
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Recorder reads recordings up to the live edge: after what is stored come the segments that it holds.
+var _ recording.Reader = (*Recorder)(nil)
+
+// headPatience is how long a reader waits for the store, if the recorder has an older head to give it.
+const headPatience = time.Second
+
+// Head implements recording.Reader.
+func (r *Recorder) Head(ctx context.Context, ref recording.Ref) (*recording.Head, error) {
+	tip, err := r.storedTip(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	steps := r.unstored(tip)
+	if len(steps) == 0 {
+		return tip.Head, nil
+	}
+	return r.sign(tip.Preview(), steps, false).Head, nil
+}
+
+// storedTip asks the store, unless this recorder has written the recording's newest pack lately, or the store does not answer.
+func (r *Recorder) storedTip(ctx context.Context, ref recording.Ref) (recording.Tip, error) {
+	r.mu.Lock()
+	c := r.channels[ref.Channel]
+	if c == nil || !isOpen(c.tip) || c.tip.Ref != ref {
+		r.mu.Unlock()
+		return r.Store.Tip(ctx, ref)
+	}
+	known, fresh := c.tip, c.tipIsCurrent() && time.Since(c.tipRead) < overdueAfter
+	r.mu.Unlock()
+	if fresh {
+		return known, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, headPatience)
+	defer cancel()
+	tip, err := r.Store.Tip(ctx, ref)
+	if err != nil && !errors.Is(err, recording.ErrNotFound) {
+		return known, nil
+	}
+	return tip, err
+}
+
+// unstored returns the entries that are sure to come next in a recording, whichever recorder stores them.
+func (r *Recorder) unstored(tip recording.Tip) []step {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.channels[tip.Ref.Channel]
+	if c == nil || !isOpen(tip) {
+		return nil
+	}
+	from, _ := c.find(tip.Next)
+	// With no view, nothing is given up as lost.
+	return planPack(tip.Head, c.queue[from:], new(view), math.MaxInt64).steps
+}
+
+// Page implements recording.Reader.
+func (r *Recorder) Page(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
+	return r.Store.Page(ctx, head, index)
+}
+
+// Open implements recording.Reader. A blob that was not stored, and has been since, is ErrNotFound: read the head again.
+func (r *Recorder) Open(ctx context.Context, ref recording.Ref, blob recording.Blob) (io.ReadCloser, error) {
+	if blob.Pack != 0 {
+		return r.Store.Open(ctx, ref, blob)
+	}
+	seg, blobs := r.holder(ref.Channel, blob.Hash)
+	if seg != nil && blobs == nil {
+		_, blobs, _ = readSpooled(spoolPath(r.Spool, &seg.listed), true)
+	}
+	if blobs == nil {
+		return nil, recording.ErrNotFound
+	}
+	return io.NopCloser(bytes.NewReader(blobs[blob.Hash])), nil
+}
+
+// holder returns the queued segment that has a blob, or nil, and its blobs if they are in memory.
+func (r *Recorder) holder(channel recording.Channel, hash proof.Hash) (*segment, map[proof.Hash][]byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.channels[channel]; c != nil {
+		for _, seg := range c.queue {
+			if (seg.place == inMemory || seg.place == onDisk) && slices.Contains(seg.hashes(), hash) {
+				return seg, seg.blobs
+			}
+		}
+	}
+	return nil, nil
+}
+
+// noteDeletion has the channel's tip read again, so that Head says so at once.
+func (r *Recorder) noteDeletion(ref recording.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.channels[ref.Channel]; c != nil {
+		c.othersAdvanced = time.Now()
+	}
+}

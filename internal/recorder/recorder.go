@@ -1,0 +1,169 @@
+// Package recorder is the process that copies what is listed into recordings.
+//
+// A ledger node gives each recorded channel an owner and a backup, and feeds its entries to both. The owner fetches each
+// segment from the gateways, and stores a pack every ten seconds. A segment that is not stored in time is overdue: both
+// recorders then put it on their disks, before the gateways drop it. Whichever has the next segment may store it.
+package recorder
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// fetchesAtOnce keeps a link's queue short, since a fetch that waits long is sent to a second gateway too.
+	fetchesAtOnce = 32
+	// writesAtOnce bounds the threads that a hung folder can take.
+	writesAtOnce = 1024
+)
+
+// Gateways hold the bytes of what is listed.
+type Gateways interface {
+	// Fetch fails with segmentstore.ErrNotFound if none has them any more.
+	Fetch(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash) ([]byte, error)
+}
+
+// Events is told what becomes of recordings. A call that fails is made again, and so may one that did not.
+type Events interface {
+	Ready(ctx context.Context, id string) error
+	// Gap is for consecutive lost entries. A recording's entries count from 0.
+	Gap(ctx context.Context, id string, first, count uint32) error
+}
+
+// Parts are what a recorder works with.
+type Parts struct {
+	Network  proof.Key
+	Identity *identity.Identity
+	Store    *recording.Store
+	Gateways Gateways
+	Events   Events
+	// Spool is the folder for overdue segments.
+	Spool       string
+	MemoryBytes int64
+}
+
+// A Recorder may be called by any goroutine.
+type Recorder struct {
+	Parts
+	// memory bounds the segments that have been fetched, and catchUpMemory those that are read back from the spool.
+	memory, catchUpMemory *semaphore.Weighted
+	fetches               *semaphore.Weighted
+
+	// life ends with Run, which then waits for tasks.
+	life  context.Context
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+
+	// mu also guards every channel, and the state of every segment.
+	mu       sync.Mutex
+	channels map[recording.Channel]*channel
+	// recorders and fed are from the last feed.
+	recorders []*v1.Recorder
+	fed       time.Time
+	writes    int
+	health    health
+}
+
+// New returns a recorder that goes on with what its spool holds.
+func New(parts Parts) (*Recorder, error) {
+	r := &Recorder{
+		Parts: parts, channels: map[recording.Channel]*channel{}, fetches: semaphore.NewWeighted(fetchesAtOnce),
+		memory: semaphore.NewWeighted(parts.MemoryBytes / 2), catchUpMemory: semaphore.NewWeighted(parts.MemoryBytes / 4),
+	}
+	r.life, r.end = context.WithCancel(context.Background())
+	r.Store.OnDelete = r.noteDeletion
+	spooled, err := readSpool(parts.Spool)
+	for _, seg := range spooled {
+		r.channel(seg.channel).insert(seg)
+	}
+	return r, err
+}
+
+// channel begins to follow one, if need be. It needs r.mu.
+func (r *Recorder) channel(name recording.Channel) *channel {
+	if r.channels[name] == nil {
+		r.channels[name] = &channel{Channel: name, othersAdvanced: time.Now()}
+	}
+	return r.channels[name]
+}
+
+// Apply takes a ledger node's feed.
+func (r *Recorder) Apply(feed *v1.Feed) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.life.Err() != nil {
+		return nil
+	}
+	r.recorders, r.fed = feed.Recorders, time.Now()
+	for _, one := range feed.Channels {
+		c := r.channel(recording.ChannelFromProto(one.Channel))
+		added, err := c.apply(feed.RestoreEpoch, one)
+		if err != nil {
+			return err
+		}
+		for _, seg := range added {
+			r.takeCustody(seg)
+		}
+		if c.owned {
+			for _, seg := range c.queue {
+				seg.fetchNow()
+			}
+		}
+	}
+	return nil
+}
+
+// Progress says how far the recorder has come with each channel that it follows.
+func (r *Recorder) Progress() []*v1.Progress {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := make([]*v1.Progress, 0, len(r.channels))
+	for _, c := range r.channels {
+		all = append(all, c.progress())
+	}
+	return all
+}
+
+// Owns reports whether a channel is this recorder's, as of the last feed. For a moment, two may both think so.
+func (r *Recorder) Owns(channel string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	order := recording.Order(r.recorders, channel)
+	return len(order) > 0 && order[0].Name == r.Identity.Certificate.Name
+}
+
+// Run stores packs until ctx ends. It then leaves what is not stored in the spool.
+func (r *Recorder) Run(ctx context.Context) {
+	r.tasks.Go(r.sweepForever)
+	pace.Repeat(ctx, tickInterval, r.tick)
+	r.mu.Lock()
+	r.end()
+	r.mu.Unlock()
+	r.tasks.Wait()
+}
+
+func (r *Recorder) tick() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.channels {
+		switch {
+		case c.writing:
+		case c.finished():
+			delete(r.channels, c.Channel)
+		case r.writes < writesAtOnce && c.shouldWrite():
+			c.writing, r.writes = true, r.writes+1
+			go r.write(c) // Nothing waits for it, since a folder that hangs cannot be interrupted.
+		}
+	}
+}

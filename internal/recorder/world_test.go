@@ -1,0 +1,399 @@
+package recorder_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/roster"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recorder"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A world has real recorders and rosters, on a simulated clock. Its playlists, gateways and store are stand-ins, which forget
+// a segment when the real ones would.
+type world struct {
+	t       *testing.T
+	network *proof.Signer
+	store   *flakyStore
+	nodes   []*node
+
+	mu sync.Mutex
+	// The groups' clock is the time since born. It stands at stopped while the ledger is down.
+	born     time.Time
+	stopped  playlist.Time
+	epoch    uint64
+	channels map[string]*channel
+	// rosters has nil for a ledger node that is down. The first leads.
+	rosters       [3]*roster.Roster
+	gatewaysDown  bool
+	fetches       int
+	leaderEntries int
+	ready         map[string]int
+	gaps          map[string][]int
+}
+
+const (
+	window    = 13_500
+	keptMs    = 2*window + 2500
+	segmentMs = 2000
+)
+
+var ladder = []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height: 360}}
+
+type channel struct {
+	settings *v1.RecordingSettings
+	private  bool
+	// playlist has this epoch's entries, and history those of all epochs that should be recorded.
+	playlist       []playlist.Entry
+	history        []listing
+	broadcast      uint64
+	broadcastStart proof.Position
+	blobs          map[proof.Hash][]byte
+}
+
+type listing struct {
+	recording.Cursor
+	entry     playlist.Entry
+	broadcast uint64
+	listed    time.Time
+}
+
+func newWorld(t *testing.T, recorders int) *world {
+	w := &world{
+		t: t, network: proof.NewSigner(), store: newFlakyStore(), born: time.Now().Add(-time.Hour),
+		channels: map[string]*channel{}, ready: map[string]int{}, gaps: map[string][]int{},
+	}
+	w.startLedger()
+	for i := range recorders {
+		w.addRecorder(fmt.Sprint("recorder-", i+1))
+	}
+	t.Cleanup(func() {
+		for _, n := range w.nodes {
+			n.kill()
+		}
+		time.Sleep(2 * time.Minute)
+	})
+	time.Sleep(3 * time.Second)
+	return w
+}
+
+func (w *world) addRecorder(name string) {
+	n := &node{w: w, id: identity.Issue(w.network, proof.RoleRecorder, name), spool: filepath.Join(w.t.TempDir(), "spool")}
+	w.nodes = append(w.nodes, n)
+	n.start()
+}
+
+func (w *world) with(change func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+}
+
+func (w *world) clock() playlist.Time {
+	if w.stopped != 0 {
+		return w.stopped
+	}
+	return playlist.Time(time.Since(w.born).Milliseconds())
+}
+
+func (w *world) stopLedger() {
+	w.with(func() { w.stopped, w.rosters = w.clock(), [3]*roster.Roster{} })
+}
+
+func (w *world) startLedger() {
+	w.with(func() {
+		w.born, w.stopped = time.Now().Add(-time.Duration(w.clock())*time.Millisecond), 0
+		w.rosters = [3]*roster.Roster{roster.New(), roster.New(), roster.New()}
+	})
+}
+
+// restore takes a stopped ledger back by that long. The gateways start afresh.
+func (w *world) restore(back time.Duration) {
+	w.with(func() {
+		w.epoch, w.stopped = uint64(time.Now().UnixMilli()), w.stopped-playlist.Time(back.Milliseconds())
+		for _, c := range w.channels {
+			for len(c.playlist) > 0 && c.playlist[len(c.playlist)-1].Until-window > w.stopped {
+				c.playlist = c.playlist[:len(c.playlist)-1]
+			}
+			clear(c.blobs)
+		}
+	})
+}
+
+// channel needs w.mu.
+func (w *world) channel(name string) *channel {
+	if w.channels[name] == nil {
+		w.channels[name] = &channel{settings: &v1.RecordingSettings{Automatic: new(true)}, blobs: map[proof.Hash][]byte{}}
+	}
+	return w.channels[name]
+}
+
+func (w *world) setRecording(name string, on bool) {
+	w.with(func() { w.channel(name).settings = &v1.RecordingSettings{Automatic: &on, SinceUnixMs: w.Date()} })
+}
+
+// broadcast lists a segment every two seconds for that long, while the ledger is up. Every seventeenth is a gap.
+func (w *world) broadcast(name string, length time.Duration) {
+	w.with(func() {
+		c := w.channel(name)
+		c.broadcast, c.broadcastStart = max(c.broadcast+1, w.epoch), proof.Position(len(c.playlist))
+	})
+	for range length / (segmentMs * time.Millisecond) {
+		time.Sleep(segmentMs * time.Millisecond)
+		w.with(func() {
+			if w.stopped == 0 {
+				w.list(name)
+			}
+		})
+	}
+}
+
+func (w *world) list(name string) {
+	c := w.channel(name)
+	e := playlist.Entry{Position: proof.Position(len(c.playlist)), DurationMs: segmentMs, Until: w.clock() + window, Private: c.private}
+	e.Time, e.Discontinuity = uint64(w.Date()), e.Position == c.broadcastStart && e.Position > 0
+	blob := func(kind string) (proof.Hash, uint32) {
+		data := fmt.Appendf(nil, "%s of %s at %d in epoch %d", kind, name, e.Position, w.epoch)
+		c.blobs[proof.Sum(data)] = data
+		return proof.Sum(data), uint32(len(data))
+	}
+	if e.Position%17 != 16 {
+		e.Proof, _ = blob("proof")
+		for _, rung := range ladder {
+			hash, size := blob(rung.Name)
+			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size})
+		}
+	}
+	if c.playlist = append(c.playlist, e); c.settings.GetAutomatic() {
+		c.history = append(c.history, listing{recording.Cursor{RestoreEpoch: w.epoch, Position: e.Position}, e, c.broadcast, time.Now()})
+	}
+}
+
+// kept returns the entries that a playlist still knows.
+func (w *world) kept(c *channel) []playlist.Entry {
+	kept := c.playlist
+	for len(kept) > 0 && kept[0].Until.Add(playlist.Afterlife) <= w.clock() {
+		kept = kept[1:]
+	}
+	return kept
+}
+
+func (w *world) Active() (names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name, c := range w.channels {
+		if len(w.kept(c)) > 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (w *world) Feed(name string, next proof.Position) playlist.Feed {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	c := w.channel(name)
+	change := &playlistv1.Change{Ladder: playlist.LadderProto(ladder), Broadcast: c.broadcast}
+	for _, e := range w.kept(c) {
+		if e.Position >= next {
+			change.Entries = append(change.Entries, playlist.EntryProto(&e))
+		}
+	}
+	change.From = uint64(len(c.playlist) - len(change.Entries))
+	encoded, _ := proto.Marshal(change)
+	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart}
+}
+
+func (w *world) Date() int64 { return time.Now().UnixMilli() }
+
+func (w *world) RecorderFeed() (*v1.Feed, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return &v1.Feed{RestoreEpoch: w.epoch}, nil
+}
+
+func (w *world) RecordedChannel(name string) *v1.Channel {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if c := w.channel(name); c.settings.GetAutomatic() {
+		return &v1.Channel{Name: name, Account: "kestrel", Settings: &v1.ChannelSettings{Recording: c.settings}}
+	}
+	return nil
+}
+
+var errDown = errors.New("it is down")
+
+// A node is one recorder's machine.
+type node struct {
+	w     *world
+	id    *identity.Identity
+	spool string
+	// run is its process, or nil.
+	*run
+}
+
+// A run is one process. Everything that it does to the world goes through it, so that it can be paused or killed.
+type run struct {
+	*recorder.Recorder
+	w     *world
+	alive context.Context
+	stop  func()
+	// These need w.mu.
+	pausedUntil     time.Time
+	cutOffFromStore bool
+}
+
+func (n *node) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var tasks sync.WaitGroup
+	r := &run{w: n.w, alive: ctx, stop: func() { cancel(); tasks.Wait() }}
+	var err error
+	r.Recorder, err = recorder.New(recorder.Parts{
+		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Spool: n.spool, MemoryBytes: 1 << 20,
+	})
+	require.NoError(n.w.t, err)
+	follower := &recorder.Follower{Recorder: r.Recorder, Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
+	tasks.Go(func() { r.Run(ctx) })
+	tasks.Go(func() { assert.NoError(n.w.t, follower.Run(ctx)) })
+	n.run = r
+}
+
+// kill leaves the disk as it is, without what a recorder writes when it is stopped.
+func (n *node) kill() {
+	if n.run == nil {
+		return
+	}
+	_ = os.Rename(n.spool, n.spool+".kept")
+	n.shutDown()
+	n.wipe()
+	_ = os.Rename(n.spool+".kept", n.spool)
+}
+
+func (n *node) shutDown() {
+	n.stop()
+	n.run = nil
+}
+
+func (n *node) wipe() { _ = os.RemoveAll(n.spool) }
+
+func (r *run) pause(d time.Duration) {
+	r.w.with(func() { r.pausedUntil = time.Now().Add(d) })
+	time.Sleep(d)
+}
+
+// awake waits out a pause, and fails if the process has been killed.
+func (r *run) awake() error {
+	var left time.Duration
+	if r.w.with(func() { left = time.Until(r.pausedUntil) }); left > 0 {
+		pace.Sleep(r.alive, left)
+	}
+	return r.alive.Err()
+}
+
+func (r *run) reachStore() (err error) {
+	if r.w.with(func() {
+		if r.cutOffFromStore {
+			err = errDown
+		}
+	}); err != nil {
+		return err
+	}
+	return r.awake()
+}
+
+func (r *run) call(_ context.Context, address string, request *v1.FollowRequest) (*v1.FollowResponse, error) {
+	w, index := r.w, address[0]-'0'
+	if err := r.awake(); err != nil {
+		return nil, err
+	}
+	var node *roster.Roster
+	reply := &v1.FollowResponse{Leading: index == 0}
+	w.with(func() {
+		if node, reply.Clock = w.rosters[index], uint64(w.clock()); reply.Leading {
+			w.leaderEntries += len(request.Progress)
+		}
+	})
+	if node == nil {
+		return nil, errDown
+	}
+	name := r.Identity.Certificate.Name
+	err := node.Hear(name, request)
+	if err == nil && request.WantsFeed {
+		reply.Feed, err = node.Feed(name, w, w)
+	}
+	time.Sleep(5 * time.Millisecond)
+	return reply, errors.Join(err, r.awake())
+}
+
+func (r *run) Fetch(_ context.Context, name string, entry *playlist.Entry, hash proof.Hash) ([]byte, error) {
+	time.Sleep(5 * time.Millisecond)
+	if err := r.awake(); err != nil {
+		return nil, err
+	}
+	w := r.w
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch data := w.channel(name).blobs[hash]; {
+	case w.gatewaysDown:
+		return nil, segmentstore.ErrUnreachable
+	case data == nil || w.clock() > entry.Until-window+keptMs:
+		return nil, segmentstore.ErrNotFound
+	default:
+		w.fetches++
+		return data, nil
+	}
+}
+
+func (r *run) Ready(_ context.Context, id string) error {
+	return r.announce(func() { r.w.ready[id]++ })
+}
+
+func (r *run) Gap(_ context.Context, id string, first, count uint32) error {
+	return r.announce(func() {
+		for i := range count {
+			r.w.gaps[id] = append(r.w.gaps[id], int(first+i))
+		}
+	})
+}
+
+func (r *run) announce(note func()) error {
+	err := r.awake()
+	r.w.with(func() {
+		if r.w.stopped != 0 {
+			err = errDown
+		} else if err == nil {
+			note()
+		}
+	})
+	return err
+}
+
+// owner returns the running recorder that owns a channel, and the others.
+func (w *world) owner(name string) (owner *node, others []*node) {
+	for _, n := range w.nodes {
+		if n.run != nil && n.Owns(name) {
+			owner = n
+		} else {
+			others = append(others, n)
+		}
+	}
+	require.NotNil(w.t, owner)
+	return owner, others
+}

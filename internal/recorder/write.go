@@ -1,0 +1,174 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// packInterval is the least time between a channel's packs, unless one was full. Up to packJitter more spreads the channels out.
+	packInterval, packJitter = 10 * time.Second, 500 * time.Millisecond
+	// storeLimit ends a try at a store that does not answer.
+	storeLimit = time.Minute
+	// A tip that is older than tipLife is read again, since its recording may have been deleted, and the next pack's name be free.
+	tipLife = 2 * packInterval
+)
+
+// write takes a channel's turn at the store, and sets the time of the next.
+func (r *Recorder) write(c *channel) {
+	ctx, cancel := context.WithTimeout(r.life, storeLimit)
+	defer cancel()
+	began := time.Now()
+	pause, err := r.storeNextPack(ctx, c)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.writing, r.writes = false, r.writes-1
+	if err == nil {
+		c.failures, c.nextWrite = 0, began.Add(pause)
+		return
+	}
+	c.nextWrite = time.Now().Add(min(retryEvery<<min(c.failures, 4), packInterval) + rand.N(packJitter))
+	c.failures++
+	if errors.Is(err, recording.ErrExists) {
+		c.othersAdvanced = time.Now()
+		collisions.Inc()
+	} else if r.life.Err() == nil {
+		r.health.store.note("the store", err)
+		storeFailures.Inc()
+	}
+}
+
+// storeNextPack writes one if there is any to write, and returns how long the next should wait.
+func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Duration, err error) {
+	if err := r.refreshTip(ctx, c); err != nil {
+		return 0, err
+	}
+	r.mu.Lock()
+	tip, announced, maxBytes := c.tip, c.announced, int64(maxPackBytes)
+	if c.failures > 1 {
+		maxBytes = 1 // A store that keeps failing is tried with one segment.
+	}
+	c.drop(leftFromBackup(tip.Head, c.queue))
+	p := planPack(tip.Head, c.queue, &c.view, maxBytes)
+	r.mu.Unlock()
+	if p.empty() {
+		return tickInterval, nil
+	}
+	if p.begins {
+		if tip, err = r.begin(ctx, c.Channel, tip.Head, p.private); err != nil {
+			return 0, err
+		}
+	}
+	draft := tip.Draft()
+	if announced.ref == tip.Ref {
+		draft.NoteAnnounced(announced.count)
+	}
+	pack, err := r.writePack(ctx, draft, p)
+	if errors.Is(err, errSpoolLost) {
+		return tickInterval, nil // The next plan does without those segments.
+	} else if err != nil {
+		return 0, err
+	}
+	r.noteStored(c, pack, p)
+	if p.ends || p.bytes >= maxBytes {
+		return 0, nil
+	}
+	return packInterval + rand.N(packJitter), nil
+}
+
+func (r *Recorder) refreshTip(ctx context.Context, c *channel) error {
+	r.mu.Lock()
+	fresh := c.tipIsCurrent() && time.Since(c.tipRead) < tipLife
+	r.mu.Unlock()
+	if fresh {
+		return nil
+	}
+	asked := time.Now()
+	tip, err := r.Store.Newest(ctx, c.Channel)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.setTip(tip, asked)
+	return nil
+}
+
+// begin returns the tip of a channel's next recording.
+func (r *Recorder) begin(ctx context.Context, channel recording.Channel, last *recording.Head, private bool) (recording.Tip, error) {
+	ref := recording.Ref{Channel: channel, Number: 1}
+	if last != nil {
+		ref.Number = last.Ref.Number + 1
+	}
+	return recording.Begin(ref, private), r.Store.MarkLive(ctx, ref)
+}
+
+var errSpoolLost = errors.New("the spool has lost a segment")
+
+func (r *Recorder) writePack(ctx context.Context, draft *recording.Draft, p *plan) (*recording.Pack, error) {
+	reserved := min(p.spooledBytes, r.MemoryBytes/4)
+	if reserved > 0 {
+		if err := r.catchUpMemory.Acquire(ctx, reserved); err != nil {
+			return nil, err
+		}
+		defer r.catchUpMemory.Release(reserved)
+		if err := r.readBack(p); err != nil {
+			return nil, err
+		}
+	}
+	pack := r.sign(draft, p.steps, p.ends)
+	began := time.Now()
+	if err := r.Store.Write(ctx, pack); err != nil {
+		return nil, err
+	}
+	writeSeconds.Observe(time.Since(began).Seconds())
+	return pack, nil
+}
+
+// readBack gives a plan the blobs that are in the spool.
+func (r *Recorder) readBack(p *plan) (lost error) {
+	for i := range p.steps {
+		s := &p.steps[i]
+		if s.entry.Gap != 0 || s.blobs != nil {
+			continue
+		}
+		var err error
+		if _, s.blobs, err = readSpooled(spoolPath(r.Spool, &s.segment.listed), true); isGone(err) {
+			slog.Warn("a segment in the spool cannot be read", "channel", s.segment.channel.Name, "position", s.entry.Position, "error", err)
+			r.move(s.segment, nowhere, nil)
+			lost = errSpoolLost
+		} else if err != nil {
+			return err
+		}
+	}
+	return lost
+}
+
+func (r *Recorder) sign(draft *recording.Draft, steps []step, ready bool) *recording.Pack {
+	for _, s := range steps {
+		if draft.Add(s.entry, s.listed, s.blobs); s.segment != nil {
+			draft.AddRungs(s.segment.ladder)
+		}
+	}
+	return draft.Sign(r.Network, r.Identity, ready)
+}
+
+func (r *Recorder) noteStored(c *channel, pack *recording.Pack, p *plan) {
+	storedBytes.Add(float64(p.bytes))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.setTip(pack.Tip, time.Now())
+	r.health.store.note("the store", nil)
+	for _, s := range p.steps {
+		if s.entry.Gap == proof.GapLost {
+			r.health.noteLost()
+		}
+	}
+	go r.announce(c, pack.Head)
+}
