@@ -23,11 +23,12 @@ type commands struct {
 	Token   tokenCommands  `cmd:"" help:"Make, list and revoke the tokens of that API."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 
-	Publish  publishCommand   `cmd:"" group:"Broadcasting and watching" help:"Cut and sign an encoder's stream, and send it to the gateways."`
-	Verify   verifyCommand    `cmd:"" group:"Broadcasting and watching" help:"Check a channel's segments against their proofs, as a viewer."`
-	Channel  channelCommands  `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
-	Playback playbackCommands `cmd:"" group:"Broadcasting and watching" help:"Make tokens and signing keys for private channels."`
-	Account  accountCommands  `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
+	Publish   publishCommand    `cmd:"" group:"Broadcasting and watching" help:"Cut and sign an encoder's stream, and send it to the gateways."`
+	Verify    verifyCommand     `cmd:"" group:"Broadcasting and watching" help:"Check a channel or a recording against its proofs, as a viewer."`
+	Channel   channelCommands   `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
+	Playback  playbackCommands  `cmd:"" group:"Broadcasting and watching" help:"Make tokens and signing keys for private channels."`
+	Recording recordingCommands `cmd:"" group:"Broadcasting and watching" help:"List, export and delete recordings. Needs the admin key."`
+	Account   accountCommands   `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
 
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`
 	Operator operatorCommands `cmd:"" group:"Transcoding" help:"Create and fund the operators of workers."`
@@ -89,7 +90,7 @@ func Main(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 }
 
 // readers names the commands that change nothing.
-var readers = []string{"status", "list", "show", "health", "usage", "members", "statement", "keys", "backup"}
+var readers = []string{"status", "list", "show", "health", "usage", "members", "statement", "keys", "backup", "export"}
 
 // unanswered reports whether the ledger neither did nor refused what it was asked.
 func unanswered(err error) bool {

@@ -4,6 +4,8 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/playauth"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
+	"github.com/tombola-live/tombola/internal/gateway/vod"
+	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
 // playback returns the router of all that viewers fetch.
@@ -13,7 +15,8 @@ func (g *gateway) playback() *viewers.Router {
 		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	}
-	routes := map[string]viewers.Route{"hls": live}
+	recorded := vod.New(g.Registry, library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()), g.memory)
+	routes := map[string]viewers.Route{"hls": live, "vod": recorded}
 	gate := playauth.Gate{Registry: g.Registry, Current: live.Current}
 	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Turn: g.readers.Turn}
 }

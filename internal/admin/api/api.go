@@ -126,6 +126,7 @@ func (s *Server) handler() http.Handler {
 	s.routeAccounts()
 	s.routeFund()
 	s.routeChannels()
+	s.routeRecordings()
 	s.routePlayback()
 	s.routeReports()
 	s.routeTokens()

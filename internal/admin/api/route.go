@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
 // This file has what every call shares: its token, its limits, and the status of its errors.
@@ -146,6 +147,10 @@ var ledgerStatuses = map[connect.Code]int{
 func explain(err error) error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)
+	}
+	if errors.Is(err, library.ErrUnavailable) {
+		slog.Warn("no answer from the recorders", "error", err)
+		return huma.Error503ServiceUnavailable("no recorder answered, or none could reach the store; it is safe to call again")
 	}
 	refusal, ok := errors.AsType[*connect.Error](err)
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
 // A Client acts under one key. The ledger decides what that key may do, and its refusals come back as connect errors.
@@ -17,13 +18,22 @@ type Client struct {
 	ID      *identity.Identity
 	// Tenant says that an admin's key changes channels for a platform's customer.
 	Tenant bool
+	// Recorded calls the recorders.
+	Recorded *library.Client
 
 	liveness *liveness
 }
 
 // New returns a client that must be closed.
 func New(network *identity.Network, id *identity.Identity) Client {
-	return Client{Client: client.New(network, id), Network: network, ID: id, liveness: new(liveness)}
+	ledger := client.New(network, id)
+	return Client{Client: ledger, Network: network, ID: id, Recorded: library.NewClient(network.Key, id, ledger.Recorders()), liveness: new(liveness)}
+}
+
+// Close drops the connections.
+func (c Client) Close() {
+	c.Client.Close()
+	c.Recorded.Close()
 }
 
 // A Page asks for the first names after a cursor. A Limit of 0 means all.

@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
@@ -117,6 +118,9 @@ func (route *Route) explain(r *viewers.Request, err error) error {
 }
 
 func (route *Route) serveCurrent(ctx context.Context, r *viewers.Request, channel recording.Channel) error {
+	if c := route.registry.Channel(channel.Name); c == nil || !money.IsRecorded(c.Settings) {
+		return errNotRecorded
+	}
 	newest, err := route.library.List(ctx, library.ListRequest{Channel: channel, Limit: 1})
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ func (f *fakeRegistry) Refresh(context.Context) {
 }
 
 func (*fakeRegistry) Channel(string) *registry.Channel {
-	return &registry.Channel{Account: news.Account, CreationID: news.CreationID, Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{SinceUnixMs: 1}}}
+	return &registry.Channel{Account: news.Account, CreationID: news.CreationID, Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true), SinceUnixMs: 1}}}
 }
 
 func recorderOf(store *recording.Store, reader recording.Reader) http.Handler {

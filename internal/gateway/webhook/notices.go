@@ -119,9 +119,11 @@ func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
 		event.Account, instance = n.Subject, n.Number
 	case playlist.RecordingReady, playlist.RecordingGapped:
 		event.Channel, _, _ = recording.ParseID(n.Subject)
-		if event.Recording, instance = n.Subject, n.Times; n.Lost > 0 {
+		if event.Recording = n.Subject; n.Lost > 0 {
 			event.Segment, event.Lost = &n.Times, n.Lost
 		}
+		event.ID = fmt.Sprintf("%s/%s/%d", kind.name, n.Subject, n.Times) // No restore uses a recording's ID again.
+		return event
 	case playlist.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
 		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject

@@ -40,3 +40,20 @@ func TestAChannelThatIsCreatedAgainHasAnotherCreationID(t *testing.T) {
 	w.deleteNews()
 	require.NotEqual(t, first, w.must(as("acme"), creationWith("second")).(*pb.Channel).CreationId)
 }
+
+func TestOnlyAChannelThatIsKnownToBeDeletedLosesItsRecordings(t *testing.T) {
+	w := newWorld(t, shortRules())
+	stateOf := func(account string, id uint64) pb.GetRetentionResponse_State {
+		return w.m.Retention(&pb.GetRetentionRequest{Account: account, Channel: "news", CreationId: id}).State
+	}
+	require.Zero(t, stateOf("acme", 0))
+	first := w.must(as("acme"), creationWith("first")).(*pb.Channel).CreationId
+	require.Equal(t, pb.GetRetentionResponse_STATE_CURRENT, stateOf("acme", first))
+	w.deleteNews()
+	require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, stateOf("acme", first))
+	second := w.must(as("acme"), creationWith("second")).(*pb.Channel).CreationId
+	require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, stateOf("acme", first))
+	require.Equal(t, pb.GetRetentionResponse_STATE_CURRENT, stateOf("acme", second))
+	require.Zero(t, stateOf("acme", second+1), "a restore may have lost its creation")
+	require.Zero(t, stateOf("other", first))
+}

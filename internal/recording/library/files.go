@@ -75,7 +75,7 @@ func (l *Library) fileAsOf(ctx context.Context, r FileRequest, maxAge time.Durat
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
 		file.Body, file.Hash, err = l.blob(ctx, head, number(m[2]), func(e *recording.Entry) (recording.Blob, bool) {
 			blob, ok := e.Rendition(m[1])
-			return blob, ok && SegmentFile(m[1], number(m[2]), blob.Hash) == r.Name
+			return blob, ok && (m[3] == "" || SegmentFile(m[1], number(m[2]), blob.Hash) == r.Name)
 		})
 	} else if m := proofName.FindStringSubmatch(r.Name); m != nil {
 		file.Body, file.Hash, err = l.blob(ctx, head, number(m[1]), (*recording.Entry).Proof)

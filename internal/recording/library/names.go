@@ -44,7 +44,8 @@ var (
 	playlistName = regexp.MustCompile(`^([\w-]+)(\.chromium)?\.m3u8$`)
 	pageName     = regexp.MustCompile(`^` + numberPattern + `-([1-9]\d{0,2})\.page$`)
 	proofName    = regexp.MustCompile(`^` + numberPattern + `\.proof$`)
-	segmentName  = regexp.MustCompile(`^([\w-]+)/` + numberPattern + `-[0-9a-f]{8}\.ts$`)
+	// A player that reads the signed pages does not know the hash, and leaves it out.
+	segmentName = regexp.MustCompile(`^([\w-]+)/` + numberPattern + `(-[0-9a-f]{8})?\.ts$`)
 )
 
 // number reads digits that a pattern has matched.

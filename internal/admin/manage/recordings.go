@@ -1,0 +1,110 @@
+package manage
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
+)
+
+// The calls in this file go to the recorders, which take only an admin's key.
+
+// A Recording is one as users see it.
+type Recording struct {
+	library.Summary
+	Playlist string `json:"playlist_url,omitempty"`
+	Watch    string `json:"watch_url,omitempty"`
+}
+
+func describeRecording(s library.Summary, gateways addresses) Recording {
+	if gateways.viewers == "" {
+		return Recording{Summary: s}
+	}
+	return Recording{s, gateways.viewers + "/vod/" + s.ID + "/" + library.IndexFile, gateways.viewers + "/watch/" + s.ID}
+}
+
+// Recordings is one page of them.
+type Recordings struct {
+	Recordings []Recording `json:"recordings"`
+	Next       string      `json:"next,omitempty" doc:"The after of the next page, if there is one."`
+}
+
+func inStore(c *pb.Channel) recording.Channel {
+	return recording.Channel{Account: c.Account, Name: c.Name, CreationID: c.CreationId}
+}
+
+// Recordings lists a channel's, newest first. If an account is named, another's channel is not found.
+func (c Client) Recordings(ctx context.Context, account, channel string, page Page) (Recordings, error) {
+	result := Recordings{Recordings: []Recording{}}
+	if of, _, _ := recording.ParseID(page.After); page.After != "" && of != channel {
+		return result, refuse(connect.CodeInvalidArgument, "after must be the ID of one of this channel's recordings, such as the next of the page before")
+	}
+	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, Name: channel})
+	if err != nil || !money.WasEverRecorded(listed.Channels[0].Settings) {
+		return result, err
+	}
+	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32}
+	if page.Limit > 0 {
+		request.Limit = int(page.Limit) + 1 // One more shows whether there is another page.
+	}
+	summaries, err := c.Recorded.List(ctx, request)
+	if len(summaries) == request.Limit {
+		summaries, result.Next = summaries[:page.Limit], summaries[page.Limit-1].ID
+	}
+	gateways := c.addresses(ctx, listed.Gateways)
+	for _, s := range summaries {
+		result.Recordings = append(result.Recordings, describeRecording(s, gateways))
+	}
+	return result, err
+}
+
+// Recording describes one, and says how to ask the recorders for it. If an account is named, another's is not found.
+func (c Client) Recording(ctx context.Context, account, id string) (Recording, library.Recording, error) {
+	name := library.Recording{ID: id}
+	described, err := c.findRecording(ctx, account, &name)
+	if errors.Is(err, recording.ErrNotFound) || connect.CodeOf(err) == connect.CodeNotFound {
+		err = refuse(connect.CodeNotFound, "there is no recording %.100q", id)
+	}
+	return described, name, err
+}
+
+// findRecording fills in the name's channel.
+func (c Client) findRecording(ctx context.Context, account string, name *library.Recording) (Recording, error) {
+	channel, _, ok := recording.ParseID(name.ID)
+	if !ok {
+		return Recording{}, recording.ErrNotFound
+	}
+	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, Name: channel})
+	if err != nil {
+		return Recording{}, err
+	}
+	if !money.WasEverRecorded(listed.Channels[0].Settings) {
+		return Recording{}, recording.ErrNotFound
+	}
+	name.Channel = inStore(listed.Channels[0])
+	summary, err := c.Recorded.Describe(ctx, *name)
+	return describeRecording(summary, c.addresses(ctx, listed.Gateways)), err
+}
+
+// DeleteRecording deletes one for good. If it is live, the broadcast goes on in a new one.
+func (c Client) DeleteRecording(ctx context.Context, account, id string) error {
+	_, name, err := c.Recording(ctx, account, id)
+	if err != nil {
+		return err
+	}
+	return c.Recorded.Delete(ctx, name)
+}
+
+// Storage sums up an account's recordings.
+func (c Client) Storage(ctx context.Context, account string) (library.Storage, error) {
+	if _, err := c.GetAccount(ctx, &pb.GetAccountRequest{Account: account}); err != nil {
+		return library.Storage{}, err
+	}
+	return c.Recorded.Storage(ctx, account)
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/verify"
+)
+
+type recordingCommands struct {
+	List   recordingList   `cmd:"" help:"List a channel's recordings, newest first."`
+	Show   recordingShow   `cmd:"" help:"Show a recording and its URLs."`
+	Export recordingExport `cmd:"" help:"Copy a recording and its proofs to a folder, which plays and verifies offline."`
+	Delete recordingDelete `cmd:"" help:"Delete a recording. If it is live, a new one begins."`
+	Usage  recordingUsage  `cmd:"" help:"Sum up an account's recordings."`
+}
+
+type recordingList struct {
+	Channel name   `arg:"" help:"The channel."`
+	After   string `help:"Only those that are older than this one." placeholder:"ID"`
+	Limit   uint32 `help:"At most this many. The default is all." placeholder:"N"`
+	Access
+}
+
+type recordingsResult manage.Recordings
+
+func (r recordingsResult) Print(w io.Writer) {
+	fmt.Fprintln(w, "RECORDING\tSTATE\tSTARTED\tLENGTH\tSIZE\tPLAYLIST")
+	for _, each := range r.Recordings {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", each.ID, each.State, each.StartedAt.Format(time.RFC3339), length(each.Seconds), megabytes(each.Bytes), each.Playlist)
+	}
+	printNext(w, r.Next)
+}
+
+func length(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }
+
+func megabytes(bytes uint64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
+
+func (c recordingList) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {
+		recordings, err := admin.Recordings(ctx, "", string(c.Channel), manage.Page{After: c.After, Limit: c.Limit})
+		return c.printOrFail(w, recordingsResult(recordings), err)
+	})
+}
+
+// OneRecording holds the flags of a command that names a recording.
+type OneRecording struct {
+	ID string `arg:"" help:"The recording."`
+	Access
+}
+
+type (
+	recordingShow   struct{ OneRecording }
+	recordingDelete struct{ OneRecording }
+	recordingResult manage.Recording
+)
+
+func (r recordingResult) Print(w io.Writer) {
+	lines(w, "Recording", r.ID, "Channel", r.Channel, "Account", r.Account, "State", r.State, "Started", r.StartedAt.Format(time.RFC3339))
+	if !r.EndedAt.IsZero() {
+		lines(w, "Ended", r.EndedAt.Format(time.RFC3339))
+	}
+	lines(w, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Renditions", strings.Join(r.Renditions, ","),
+		"Segments", r.Segments, "Gaps", r.Gaps, "Lost segments", r.LostSegments, "Private", r.Private, "Playlist", r.Playlist, "Watch", r.Watch)
+}
+
+func (c recordingShow) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {
+		described, _, err := admin.Recording(ctx, "", c.ID)
+		return c.printOrFail(w, recordingResult(described), err)
+	})
+}
+
+func (c recordingDelete) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {
+		return c.printOrFail(w, deletedResult{c.ID}, admin.DeleteRecording(ctx, "", c.ID))
+	})
+}
+
+type recordingExport struct {
+	OneRecording
+	Folder string `arg:"" help:"A new or empty folder, or one that an interrupted export of this recording left."`
+}
+
+// Run reads from the recorders, so it also exports what gateways would not serve, such as a suspended channel's recording.
+func (c recordingExport) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(lookup context.Context, admin caller) error {
+		_, name, err := admin.Recording(lookup, "", c.ID)
+		if err != nil {
+			return err
+		}
+		read := func(ctx context.Context, file string, _ int64) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+			defer cancel()
+			got, err := admin.Recorded.File(ctx, library.FileRequest{Recording: name, Name: file}, func(int) error { return nil })
+			if errors.Is(err, recording.ErrNotFound) {
+				err = fs.ErrNotExist
+			}
+			return got.Body, err
+		}
+		report, err := verify.Export(ctx, admin.Network.Key, c.ID, read, c.Folder)
+		return c.printOrFail(w, exportResult{c.Folder, report}, err)
+	})
+}
+
+type exportResult struct {
+	Folder string `json:"folder"`
+	verify.RecordingReport
+}
+
+func (r exportResult) Print(w io.Writer) {
+	fmt.Fprintf(w, "%sExported recording %s to %s.\n", r.RecordingReport, r.ID, r.Folder)
+}
+
+type recordingUsage struct {
+	Account name `arg:"" help:"The account."`
+	Access
+}
+
+type storageResult library.Storage
+
+func (r storageResult) Print(w io.Writer) {
+	lines(w, "Account", r.Account, "Recordings", r.Recordings, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Counted", r.CountedAt.Format(time.RFC3339))
+}
+
+func (c recordingUsage) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, admin caller) error {
+		storage, err := admin.Storage(ctx, string(c.Account))
+		return c.printOrFail(w, storageResult(storage), err)
+	})
+}
