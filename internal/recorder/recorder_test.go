@@ -95,7 +95,7 @@ func TestBothDisksHoldTenMinutesOfOutageAndTheStoreIsNotHammered(t *testing.T) {
 	inWorld(t, 3, func(t *testing.T, w *world) {
 		w.during(12*time.Minute, func() {
 			time.Sleep(30 * time.Second)
-			owner, others := w.owner("a")
+			owner, others := w.owner()
 			w.store.set(storeFault{full: true})
 			time.Sleep(10 * time.Minute)
 			require.InDelta(t, 295, len(owner.spooled()), 5)
@@ -241,7 +241,7 @@ func TestADeletedRecordingDoesNotComeBackWithAnOldDisk(t *testing.T) {
 		w.store.set(storeFault{down: true})
 		w.during(4*time.Minute, func() {
 			time.Sleep(time.Minute)
-			owner, others := w.owner("a")
+			owner, others := w.owner()
 			others[0].kill()
 			w.store.set(storeFault{})
 			time.Sleep(time.Minute)
@@ -269,13 +269,13 @@ func TestTheOwnerIsReadUpToTheLiveEdge(t *testing.T) {
 				if time.Sleep(7 * time.Second); listed > 200 {
 					w.store.set(storeFault{full: true})
 				}
-				owner, _ := w.owner("a")
+				owner, _ := w.owner()
 				w.with(func() { listed = len(w.channel("a").history) })
 				head, err := owner.Head(t.Context(), refOf("a", 1))
 				require.NoError(t, err)
 				require.GreaterOrEqual(t, int(head.Manifest.Entries), listed-1)
 			}
-			owner, _ := w.owner("a")
+			owner, _ := w.owner()
 			last = w.read(owner, refOf("a", 1))
 			w.store.set(storeFault{})
 		})

@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Health(p.Fed)
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { p.Recorder.Run(ctx); return nil })
+	tasks.Go(func() error { p.Run(ctx); return nil })
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
 	recordings := library.New(p.Store, p.Recorder, p.ledger.Library())

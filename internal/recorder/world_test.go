@@ -385,10 +385,10 @@ func (r *run) announce(note func()) error {
 	return err
 }
 
-// owner returns the running recorder that owns a channel, and the others.
-func (w *world) owner(name string) (owner *node, others []*node) {
+// owner returns the running recorder that owns channel "a", and the others.
+func (w *world) owner() (owner *node, others []*node) {
 	for _, n := range w.nodes {
-		if n.run != nil && n.Owns(name) {
+		if n.run != nil && n.Owns("a") {
 			owner = n
 		} else {
 			others = append(others, n)
