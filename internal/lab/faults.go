@@ -45,6 +45,9 @@ func (h *Host) injectFaults(ctx context.Context) error {
 		}
 		for _, name := range f.Nodes {
 			faults.Go(func() error {
+				if name == scenario.Store {
+					return h.breakStore(ctx, f)
+				}
 				if name == scenario.MoneyLeader {
 					name = h.moneyLeader(ctx)
 				}
@@ -92,7 +95,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		n.Binary, f.Do = h.programFor(n, f.Do), scenario.Stop
 	}
 	e := &record.Fault{Node: n.Name, Do: string(f.Do), Began: h.clock.Now()}
-	if n.Role == cluster.Ledger || n.Role == cluster.Gateway {
+	if n.Role == cluster.Ledger || n.Role == cluster.Gateway || n.Role == cluster.Recorder {
 		slog.Info("fault", "do", f.Do, "node", n.Name, "at", e.Began.Round(time.Millisecond), "for", f.For.Round(time.Millisecond))
 	}
 	wait := func() { h.clock.Sleep(ctx, e.Began+f.For) }

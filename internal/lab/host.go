@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -50,6 +51,8 @@ type Host struct {
 	// network is nil unless the plan cuts or shapes links, and shaper unless it shapes them.
 	network *network.Network
 	shaper  *network.Shaper
+	// store is nil unless the plan has recorders.
+	store *store
 	// cutsMu guards run.Cuts.
 	cutsMu sync.Mutex
 }
@@ -91,6 +94,10 @@ func (h *Host) Run(ctx context.Context) (err error) {
 			return failure
 		}
 	}
+	defer h.closeStore()
+	if err := h.openStore(ctx); err != nil {
+		return err
+	}
 	if h.record, err = record.Create(h.Dir, "host"); err != nil {
 		return err
 	}
@@ -126,7 +133,7 @@ func (h *Host) start(ctx context.Context) error {
 			n.Env = append(n.Env, fmt.Sprint("GOMAXPROCS=", cores))
 		}
 	}
-	if err := cluster.Start(ctx, h.local(h.Cluster.Gateways)...); err != nil {
+	if err := cluster.Start(ctx, h.local(slices.Concat(h.Cluster.Gateways, h.Cluster.Recorders))...); err != nil {
 		return err
 	}
 	slog.Info("the ledger and the gateways are ready", "took", time.Since(began).Round(time.Millisecond))
@@ -209,6 +216,7 @@ func (h *Host) play(ctx context.Context) error {
 		after, ctx := errgroup.WithContext(ctx)
 		after.Go(func() error { return h.settle(ctx) })
 		after.Go(func() error { return h.examineVideo(ctx) })
+		after.Go(func() error { return h.readRecordings(ctx) })
 		err = after.Wait()
 	}
 	if len(h.Hosts) > 0 {

@@ -21,8 +21,9 @@ type channel struct {
 	discontinuities map[proof.Position]uint64
 	failures        []failure
 	// offered has every segment, even one that got no position.
-	offered []*record.Segment
-	proofs  []*record.Proof
+	offered  []*record.Segment
+	proofs   []*record.Proof
+	recorded []*record.Recorded
 }
 
 // A slot is one position. It has several segments if a new broadcast took it over.
@@ -99,6 +100,8 @@ func (a *audit) checkChannels(dir string) error {
 		case *record.Examination:
 			s := of(e.Channel).slot(e.Position)
 			s.examined = append(s.examined, e)
+		case *record.Recorded:
+			of(e.Channel).recorded = append(of(e.Channel).recorded, e)
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)
 		case *record.Intrusion:
@@ -162,6 +165,7 @@ func (c *channel) check() error {
 	c.checkProofs()
 	c.checkFailures()
 	c.checkDeaths()
+	c.checkRecordings(slots)
 	return nil
 }
 

@@ -101,6 +101,8 @@ func (a *audit) sortFile(path string) error {
 			ofRequest(&e.Request, e)
 		case *record.Examination:
 			ofChannel(e.Channel, len(e.Outputs) == len(a.rungs()), e)
+		case *record.Recorded:
+			ofChannel(e.Channel, len(e.Hashes) == len(a.run.Ladder), e)
 		case *record.PushAttempt:
 			ofChannel(e.Channel, true, e)
 		case *record.Playlist:

@@ -38,6 +38,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](), reflect.TypeFor[Trailer](), reflect.TypeFor[Repay](),
 	reflect.TypeFor[Stage](), reflect.TypeFor[LedgerCount](), reflect.TypeFor[LinkStall](),
 	reflect.TypeFor[Intrusion](),
+	reflect.TypeFor[Recorded](),
 }
 
 func kindOf(e Event) byte {

@@ -39,6 +39,8 @@ type Run struct {
 	Channels     []Channel       `json:"channels"`
 	Operators    []Operator      `json:"operators"`
 	Workers      []Worker        `json:"workers"`
+	// Recorders record every channel.
+	Recorders []string `json:"recorders,omitempty"`
 	// Fund is what the network's fund was given before the load began.
 	Fund uint64 `json:"fund,omitempty"`
 	// Cuts were made by the fault cut, or from outside the lab and declared when the hosts' records were merged.

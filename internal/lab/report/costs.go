@@ -21,6 +21,8 @@ type Costs struct {
 	LedgerCores            Number `json:"ledger_cores"`
 	LedgerPeakRSSMB        Number `json:"ledger_peak_rss_mb"`
 	LedgerUsPerJob         Number `json:"ledger_us_per_job"`
+	RecorderCores          Number `json:"recorder_cores"`
+	RecorderPeakRSSMB      Number `json:"recorder_peak_rss_mb"`
 	WorkerCores            Number `json:"worker_cores"`
 	AudienceCores          Number `json:"audience_cores"`
 	// RSSMB has the largest node of each role, in each tenth of the run.
@@ -50,6 +52,7 @@ func (f *facts) costs(wholeSegments, jobs int) Costs {
 	c.GatewayCores, c.LedgerCores = ratio(gateway, f.plan.Duration), ratio(ledger, f.plan.Duration)
 	c.WorkerCores, c.AudienceCores = ratio(cpu["worker"], f.plan.Duration), ratio(cpu["audience"], f.plan.Duration)
 	c.GatewayPeakRSSMB, c.LedgerPeakRSSMB = Number(peak[scenario.RoleGateway]/mb), Number(peak[scenario.RoleLedger]/mb)
+	c.RecorderCores, c.RecorderPeakRSSMB = ratio(cpu[scenario.RoleRecorder], f.plan.Duration), Number(peak[scenario.RoleRecorder]/mb)
 	c.GatewayUsPerJob, c.LedgerUsPerJob = ratio(gateway.Microseconds(), jobs), ratio(ledger.Microseconds(), jobs)
 	// A channel is a whole ladder listed every two seconds.
 	c.ChannelsPerGatewayCore = ratio(2*jobs, renditions*c.GatewayCPUS)

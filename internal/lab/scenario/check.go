@@ -65,6 +65,7 @@ func (s *Scenario) check() error {
 		}
 	}
 	s.checkVideo(need)
+	s.checkStore(need)
 	s.checkMishaps(need)
 	s.checkTargets(need)
 	return errors.Join(errs...)

@@ -17,6 +17,8 @@ network:
   playlist_groups: 4
   referees: 1
   referee_slots: 64
+  recorders: 0     # With any, every channel is recorded.
+  store: folder    # Theirs. s3 needs minio on PATH.
   gateway_cores: 0 # Each gateway's GOMAXPROCS, for gateways that share a machine. 0 is all of its cores.
   mtu: 1500        # The largest packet, where links are shaped. Fast links need 9000, or the lab falls behind.
   congestion: ""   # TCP's algorithm, such as cubic, which is Linux's default. Empty leaves it to the machine.
@@ -141,7 +143,8 @@ faults:
   "*":
     do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
-                    # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader.
+                    # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader;
+                    # store, which takes kill, slow (8 s for each write) and errors (half of all requests).
     from: []        # The other side of a cut: all of these. Written like on, and may name the audience.
     direction: both # Of a cut. With out, only what on sends is lost; with in, only what it is sent.
     at_s: 0

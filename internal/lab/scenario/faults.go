@@ -121,7 +121,7 @@ func (p *Plan) candidates(on string) []string {
 		return p.siteNodes[site]
 	}
 	role, _, _ := strings.Cut(on, "-")
-	if on == MoneyLeader || slices.Contains(p.Nodes(role), on) {
+	if on == MoneyLeader || on == Store || slices.Contains(p.Nodes(role), on) {
 		return []string{on}
 	}
 	nodes := p.Nodes(strings.TrimPrefix(on, "all-"))

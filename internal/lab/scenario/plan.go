@@ -46,13 +46,14 @@ type Worker struct {
 
 // The roles of nodes. A node's name is its role, a dash and its number, from 1.
 const (
-	RoleLedger  = "ledger"
-	RoleGateway = "gateway"
-	RoleWorker  = "worker"
-	RoleReferee = "referee"
+	RoleLedger   = "ledger"
+	RoleGateway  = "gateway"
+	RoleWorker   = "worker"
+	RoleReferee  = "referee"
+	RoleRecorder = "recorder"
 )
 
-var roles = []string{RoleLedger, RoleGateway, RoleWorker, RoleReferee}
+var roles = []string{RoleLedger, RoleGateway, RoleWorker, RoleReferee, RoleRecorder}
 
 // NodeName names the node of a role that has the given index.
 func NodeName(role string, index int) string { return fmt.Sprint(role, "-", index+1) }
@@ -70,7 +71,7 @@ func (s *Scenario) Plan() (*Plan, error) {
 // Nodes lists the names of a role's nodes.
 func (p *Plan) Nodes(role string) []string {
 	counts := map[string]int{
-		RoleLedger: p.Network.Ledgers, RoleGateway: p.Network.Gateways,
+		RoleLedger: p.Network.Ledgers, RoleGateway: p.Network.Gateways, RoleRecorder: p.Network.Recorders,
 		RoleWorker: len(p.Workers) - p.Network.Referees, RoleReferee: p.Network.Referees,
 	}
 	var nodes []string

@@ -46,6 +46,9 @@ type Network struct {
 	PlaylistGroups int `yaml:"playlist_groups"`
 	Referees       int `yaml:"referees"`
 	RefereeSlots   int `yaml:"referee_slots"`
+	// Recorders record every channel, in a Store that is Folder or S3.
+	Recorders int    `yaml:"recorders"`
+	Store     string `yaml:"store"`
 	// GatewayCores is each gateway's GOMAXPROCS. 0 leaves it the whole machine.
 	GatewayCores int `yaml:"gateway_cores"`
 	// MTU is the largest packet, where links are shaped.
@@ -206,6 +209,9 @@ const (
 	Upgrade    Action = "upgrade"
 	Downgrade  Action = "downgrade"
 	Finalize   Action = "finalize"
+	// Slow and Errors are for the store.
+	Slow   Action = "slow"
+	Errors Action = "errors"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock, Upgrade, Downgrade, Finalize, Slow, Errors}

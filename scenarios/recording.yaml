@@ -1,0 +1,3 @@
+# base, with every channel recorded. Its waits should be those of base.
+extends: base.yaml
+network: {recorders: 2}
