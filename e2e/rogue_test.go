@@ -45,7 +45,7 @@ func (l *rogueLink) Next() (transport.Frame, error) {
 func TestWorkerThatBreaksTheStreamingProtocolLosesItsLink(t *testing.T) {
 	t.Parallel()
 	progress := func(conn *transport.Conn, attempt, task work.TaskID, bytes int) error {
-		return conn.Send(work.KindProgress, &work.Progress{Attempt: attempt, Parts: []work.Part{{Task: task, Bytes: uint32(bytes)}}}, make([]byte, bytes))
+		return conn.Send(work.KindProgress, &work.Progress{Attempt: attempt, Pieces: []work.Piece{{Task: task, Bytes: uint32(bytes)}}}, make([]byte, bytes))
 	}
 	for name, send := range map[string]func(*transport.Conn, work.TaskID) error{
 		"a result before the trailer": func(conn *transport.Conn, id work.TaskID) error {
@@ -89,7 +89,7 @@ func TestOutputOverItsBoundCostsOnlyItsTask(t *testing.T) {
 	deed, next := &misdeed{lost: make(chan struct{})}, new(atomic.Pointer[misdeed])
 	deed.send = func(conn *transport.Conn, id work.TaskID) error {
 		const bytes = 4 * streamedBytes
-		return conn.Send(work.KindProgress, &work.Progress{Attempt: id, Parts: []work.Part{{Task: id, Bytes: bytes}}}, make([]byte, bytes))
+		return conn.Send(work.KindProgress, &work.Progress{Attempt: id, Pieces: []work.Piece{{Task: id, Bytes: bytes}}}, make([]byte, bytes))
 	}
 	next.Store(deed)
 	for _, w := range n.Workers {

@@ -73,12 +73,8 @@ func (c convictionReplay) Run(ctx context.Context, w io.Writer) error {
 	if len(evidence.Source) == 0 {
 		return fmt.Errorf("no ledger node that answered has the source of conviction %x; its referee's log says why", id)
 	}
-	var (
-		receipt, verdict proof.Receipt
-		source           proof.Source
-	)
-	if err := errors.Join(canon.Unmarshal(conviction.Receipt, &receipt), canon.Unmarshal(conviction.Verdict, &verdict),
-		canon.Unmarshal(evidence.SourceStatement, &source)); err != nil {
+	var receipt, verdict proof.Receipt
+	if err := errors.Join(canon.Unmarshal(conviction.Receipt, &receipt), canon.Unmarshal(conviction.Verdict, &verdict)); err != nil {
 		return err
 	}
 	job := receipt.Job
@@ -91,7 +87,7 @@ func (c convictionReplay) Run(ctx context.Context, w io.Writer) error {
 		c.save(&result, "referee.ts", evidence.RefereeOutput)); err != nil {
 		return err
 	}
-	output, err := replay(ctx, network, &job, &source, evidence.Source)
+	output, err := replay(ctx, network, &job, evidence)
 	if err != nil {
 		return err
 	}
@@ -105,7 +101,7 @@ func (c convictionReplay) Run(ctx context.Context, w io.Writer) error {
 	return c.printOrFail(w, result, err)
 }
 
-func replay(ctx context.Context, network *identity.Network, job *proof.Job, source *proof.Source, data []byte) ([]byte, error) {
+func replay(ctx context.Context, network *identity.Network, job *proof.Job, evidence *tombolav1.Evidence) ([]byte, error) {
 	installed, build, err := engine.Open(ctx, network)
 	if err != nil {
 		return nil, err
@@ -113,11 +109,15 @@ func replay(ctx context.Context, network *identity.Network, job *proof.Job, sour
 	if build.ID != job.Engine {
 		return nil, fmt.Errorf("the job was for engine %s, and this machine has %v; replay it on a machine with that build, as `tombola engine list` describes it", job.Engine, build)
 	}
-	expected, err := engine.Expect(network.Engine, source, data)
+	source, part, err := engine.ExpectEvidence(network, job, evidence.SourceStatement, evidence.Source)
 	if err != nil {
 		return nil, fmt.Errorf("the source: %w", err)
 	}
-	return engine.Run(ctx, installed, expected, job.Profile)
+	output, err := engine.Run(ctx, installed, source, job.Profile)
+	if err == nil && part != nil {
+		output = part.Media(job.Profile, output)
+	}
+	return output, err
 }
 
 func (c convictionReplay) save(result *replayResult, name string, data []byte) error {

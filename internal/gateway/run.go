@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/web"
 )
@@ -74,7 +75,8 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, &g.ingests, g.Awake), g.uploads.Forwarded)
-		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.withIngestLink(vitals), g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
+		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.withIngestLink(vitals), g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
+			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)

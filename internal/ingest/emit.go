@@ -163,6 +163,7 @@ func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
 	}
 	f.memory.Share() // The flight may be over before the stream is.
 	f.stream, b.growing = segment.New(f.header.NominalMs, size), f
+	f.stream.LowLatency = b.server.Pipeline.LowLatency(b.channel)
 	f.stream.Append(c.Data, c.Frames, c.Ms)
 	b.written = len(c.Data)
 	return nil

@@ -187,6 +187,8 @@ type Pipeline interface {
 	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart and ErrNeedsWhole count only if another sender is on air.
 	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
 	Start(ctx context.Context, s Start) (playlist.Broadcast, error)
+	// LowLatency reports whether a channel's segments are made in parts, as far as is known. It never waits.
+	LowLatency(channel string) bool
 	// Submit is called at a segment's first frame, and blocks until its position is decided. It is safe
 	// to repeat, with the same Stream or a new one for the same header, and a repeat buys nothing again.
 	Submit(ctx context.Context, s Segment) (Result, error)

@@ -182,7 +182,7 @@ func (s *Setup) register(ctx context.Context, run *record.Run) error {
 		accounts = append(accounts, &cluster.Account{Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, RateCap: a.RateCap})
 	}
 	for _, c := range s.Plan.Channels {
-		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: s.Plan.Settings.Record()})
+		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: s.Plan.Settings.Record(c.Index)})
 	}
 	// An operator is named once for each of its rates.
 	type offer struct {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // An answer to a question may be a whole playlist.
@@ -166,7 +167,11 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 	}
 	defer resp.Body.Close()
 	s.observeClock(g, resp.Header)
-	return readReply(g, r, resp)
+	got, err := readReply(g, r, resp)
+	if err == nil && (r.segment != nil || r.path == push.PathStart) {
+		s.lowLatency.Store(resp.Header.Get(push.HeaderLowLatency) != "")
+	}
+	return got, err
 }
 
 // newRequest makes a request whose body follows a segment that is still arriving, until sending ends.
@@ -176,7 +181,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 		o.addTry(sending)
 		now := o.stream.Snapshot()
 		if arriving = now.Trailer == nil; !arriving {
-			whole = o.appendRecords(sending, make([]byte, 0, 512+len(now.Data)), g, 0, &now)
+			whole = o.appendRecords(sending, make([]byte, 0, 512+len(now.Data)), g, 0, &now, new(proof.Hasher))
 		}
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.base+r.path, bytes.NewReader(whole))

@@ -73,12 +73,12 @@ func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened
 
 // appendRecords adds to buffer the records that take a gateway from the first sent bytes to a snapshot.
 // A gateway that already has the header's jobs knows them by it, so a streamed segment keeps its header when it is sent again.
-func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway, sent int, now *segment.Snapshot) []byte {
+func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway, sent int, now *segment.Snapshot, hasher *proof.Hasher) []byte {
 	if sent == 0 && o.streamed {
 		buffer = push.AppendRecord(buffer, &o.header, nil)
 	}
 	if now.Trailer == nil {
-		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms}, now.Data[sent:])
+		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms, Mark: o.signMark(now.Prefix, hasher)}, now.Data[sent:])
 	}
 	ok, sole := o.takeTrailer(ctx)
 	if !ok {
@@ -99,6 +99,16 @@ func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway,
 	return push.AppendRecord(buffer, &trailer, now.Data[sent:])
 }
 
+// signMark returns the signature of a prefix's mark, or nil if the segment has no parts or its gateway signs for it.
+func (o *outgoing) signMark(p segment.Prefix, hasher *proof.Hasher) *proof.Signed {
+	if !o.stream.LowLatency || o.cfg.Signer == nil {
+		return nil
+	}
+	mark := o.header.Mark(len(p.Data), hasher.Sum(p.Data), p.Frames, p.Ms)
+	o.cfg.Signer.Sign(o.cfg.Network, mark)
+	return &mark.Signed
+}
+
 // A body follows a stream for one request. A link that falls behind gets fewer and larger chunks.
 type body struct {
 	*outgoing
@@ -109,6 +119,7 @@ type body struct {
 	conn *atomic.Pointer[net.Conn]
 
 	sent           int
+	hasher         proof.Hasher
 	changed        <-chan struct{}
 	buffer, unread []byte
 }
@@ -131,7 +142,7 @@ func (b *body) fill() error {
 	if now.Err != nil {
 		return io.EOF
 	}
-	if b.buffer = b.appendRecords(b.ctx, b.buffer[:0], b.gateway, b.sent, &now); b.buffer == nil {
+	if b.buffer = b.appendRecords(b.ctx, b.buffer[:0], b.gateway, b.sent, &now, &b.hasher); b.buffer == nil {
 		return io.EOF
 	}
 	b.sent, b.changed, b.unread = len(now.Data), now.Changed, b.buffer

@@ -117,6 +117,8 @@ func (remote) ReadPlaylist(context.Context, string) (*playlist.View, error) {
 	return nil, errors.ErrUnsupported
 }
 
+func (r remote) LowLatency(string) bool { return r.sender.LowLatency() }
+
 func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
 	return r.sender.start(ctx, s)
 }

@@ -63,7 +63,8 @@ type Sender struct {
 
 	unanswered *ingest.Unanswered
 	// lastBytes is the size of the last segment.
-	lastBytes atomic.Uint32
+	lastBytes  atomic.Uint32
+	lowLatency atomic.Bool
 	// sending counts the segments in flight.
 	sending atomic.Int32
 	// overload is set while the network has no room for the channel.
@@ -182,3 +183,6 @@ func (s *Sender) End(ctx context.Context, broadcast uint64, next proof.Position)
 	_, err := s.call(ctx, &request{path: push.PathEnd, body: body, authorization: s.bearer})
 	return err
 }
+
+// LowLatency reports whether a gateway last said that the channel has that setting. Its streams should then have it too.
+func (s *Sender) LowLatency() bool { return s.lowLatency.Load() }

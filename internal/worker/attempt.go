@@ -19,6 +19,8 @@ type attempt struct {
 	link   *link
 	id     work.TaskID
 	header *proof.Header
+	// inParts says that its gateway asks for a receipt for each part.
+	inParts bool
 	// rate is the one that the gateway offered, or the worker's own at the time if that was more.
 	rate  ticket.Rate
 	tasks []*task
@@ -29,6 +31,8 @@ type attempt struct {
 
 	// The worker's lock guards the rest.
 	unanswered, delivered int
+	// parts holds those that have been asked for. Only the link's reader adds to them.
+	parts []*part
 	// The engine has finished the chunks up to madeMs, and their output has gone up to sentMs. progressed says that the gateway is yet to be told.
 	madeMs, sentMs uint32
 	progressed     bool
@@ -64,7 +68,7 @@ func (l *link) assigned(frame transport.Frame) error {
 			t.decline(cause, err)
 		} else if !t.isDispute() {
 			a.streamed = append(a.streamed, t)
-			renditions = append(renditions, engine.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish})
+			renditions = append(renditions, engine.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, InParts: a.inParts, Done: t.finish})
 		}
 	}
 	if len(renditions) > 0 {
@@ -74,7 +78,7 @@ func (l *link) assigned(frame transport.Frame) error {
 }
 
 func (l *link) newAttempt(assign *work.Assign) *attempt {
-	a := &attempt{link: l, id: assign.Tasks[0].ID, header: &assign.Header, rate: assign.Rate, tasks: make([]*task, len(assign.Tasks))}
+	a := &attempt{link: l, id: assign.Tasks[0].ID, header: &assign.Header, inParts: assign.InParts, rate: assign.Rate, tasks: make([]*task, len(assign.Tasks))}
 	digest := proof.Digest(l.w.network.Key, a.header)
 	for i := range assign.Tasks {
 		offered := &assign.Tasks[i]
@@ -131,6 +135,9 @@ func (a *attempt) cost() (total work.CPU) {
 
 // progress posts the new output of the tasks that are not yet finished, and then hashes it.
 func (a *attempt) progress(ms uint32, outputs [][]byte) {
+	for i, t := range a.streamed {
+		t.signParts(outputs[i], false)
+	}
 	l := a.link
 	l.w.mu.Lock()
 	for i, t := range a.streamed {

@@ -15,9 +15,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// stream sends every tenth frame as a chunk, and waits for the progress on each. It returns the parts of each task.
+// stream sends every tenth frame as a chunk, and waits for the progress on each. It returns the pieces of each task.
 func (s *session) stream(o *offer) map[work.TaskID][]byte {
-	parts := map[work.TaskID][]byte{}
+	pieces := map[work.TaskID][]byte{}
 	for i, p := range enginetest.Prefixes(s.expectation(o)) {
 		if i%10 != 5 {
 			continue
@@ -27,12 +27,12 @@ func (s *session) stream(o *offer) map[work.TaskID][]byte {
 		payload := s.expect(work.KindProgress, &progress)
 		require.Equal(s.t, o.trailer.Attempt, progress.Attempt)
 		require.Equal(s.t, p.Ms, progress.Ms)
-		for _, part := range progress.Parts {
-			parts[part.Task], payload = append(parts[part.Task], payload[:part.Bytes]...), payload[part.Bytes:]
+		for _, piece := range progress.Pieces {
+			pieces[piece.Task], payload = append(pieces[piece.Task], payload[:piece.Bytes]...), payload[piece.Bytes:]
 		}
 		require.Empty(s.t, payload)
 	}
-	return parts
+	return pieces
 }
 
 func TestStreamsOutputAndSignsAllOfIt(t *testing.T) {
@@ -42,14 +42,14 @@ func TestStreamsOutputAndSignsAllOfIt(t *testing.T) {
 		o := s.begin(s.offer(3))
 		s.send(work.KindCancel, &work.Cancel{ID: 3})
 		s.declined(work.Cancelled, "")
-		parts := s.stream(o)
-		require.NotContains(t, parts, work.TaskID(3))
+		pieces := s.stream(o)
+		require.NotContains(t, pieces, work.TaskID(3))
 		s.end(o)
 		for i, task := range o.Tasks[:2] {
 			result, rest := s.result()
 			want, err := engine.Run(t.Context(), w.honest, s.expectation(o), task.Profile)
 			require.NoError(t, err)
-			require.Equal(t, want, append(parts[task.ID], rest...))
+			require.Equal(t, want, append(pieces[task.ID], rest...))
 			require.Less(t, len(rest), len(want)/4)
 			require.Equal(t, proof.Sum(want), result.Receipt.Output)
 			require.Equal(t, s.job(o, i), result.Receipt.Job)

@@ -48,15 +48,17 @@ type Config struct {
 	search func(context.Context, engine.Engine, *validate.Expectation) error
 }
 
-// A patience is how long a worker waits for a gateway.
+// A patience is how long a worker waits for a gateway, or for its engine.
 type patience struct {
 	greeting time.Duration
 	// silence is how long a source may stop coming before it holds no credit, and source how long before it is given up.
 	silence, source time.Duration
+	// mark is how long a referee's engine may take over a part, before it is taken to want more input.
+	mark time.Duration
 }
 
 // After two missed chunks a gateway is silent. An honest source may have a single frame, and be a second behind.
-var usualPatience = patience{greeting: 5 * time.Second, silence: 2 * segment.LongestChunkMs * time.Millisecond, source: work.SourceTimeout}
+var usualPatience = patience{greeting: 5 * time.Second, silence: 2 * segment.LongestChunkMs * time.Millisecond, source: work.SourceTimeout, mark: 15 * time.Second}
 
 // A Link is what a worker uses of a transport.Conn. Send must not block.
 type Link interface {

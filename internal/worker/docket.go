@@ -12,7 +12,6 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -90,16 +89,12 @@ func (w *worker) adopt(ctx context.Context, e *localEngine, claim *proof.Receipt
 	if err != nil {
 		return err
 	}
-	var statement proof.Source
-	if err := canon.Unmarshal(evidence.SourceStatement, &statement); err != nil {
-		return err
-	}
-	source, err := engine.Expect(w.network.Engine, &statement, evidence.Source)
+	source, part, err := engine.ExpectEvidence(w.network, &claim.Job, evidence.SourceStatement, evidence.Source)
 	if err != nil {
 		return err
 	}
-	offer := &Offer{Header: new(statement.Header()), Job: claim.Job, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
-	switch finding, _, err := w.hear(ctx, e, offer, source, evidence.WorkerOutput); {
+	offer := &Offer{Header: new(source.Source.Header()), Job: claim.Job, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
+	switch finding, _, err := w.hear(ctx, e, offer, source, part, evidence.WorkerOutput); {
 	case errors.Is(err, engine.ErrBadSource), err == nil && finding.Output == claim.Output:
 		w.docket.Rule(claim, docket.Cleared)
 	case err == nil:

@@ -71,7 +71,7 @@ func newWorld(t testing.TB, role proof.Role, kind string) *world {
 		Slots: 2, DrainTimeout: testTimeout, WrapLedger: func(Ledger) Ledger { return w.ledger },
 		WrapLink: func(_ string, conn *transport.Conn) Link { return wideLink{conn} },
 		// A busy machine must not make a gateway seem silent.
-		patience: patience{time.Hour, time.Hour, time.Hour},
+		patience: patience{time.Hour, time.Hour, time.Hour, time.Hour},
 	}
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))

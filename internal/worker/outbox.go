@@ -10,7 +10,7 @@ import (
 const (
 	// A message carries at most pieceBytes of output, or narrowPieceBytes on a link that has a window.
 	pieceBytes, narrowPieceBytes = 256 << 10, 8 << 10
-	// A gateway takes only so many parts, so a piece may also be this share of what has gone of an output.
+	// A gateway takes only so many pieces, so a piece may also be this share of what has gone of an output.
 	pieceShare = 16
 )
 
@@ -73,9 +73,10 @@ func (a *attempt) sendNext() {
 		}
 		piece := unsent[:min(len(unsent), budget)]
 		if all = all && len(piece) == len(unsent); len(piece) > 0 {
-			message.Parts = append(message.Parts, work.Part{Task: t.Task.ID, Bytes: uint32(len(piece))})
+			message.Pieces = append(message.Pieces, work.Piece{Task: t.Task.ID, Bytes: uint32(len(piece))})
 			payload, t.sentBytes, budget = append(payload, piece), t.sentBytes+len(piece), budget-len(piece)
 		}
+		message.Parts = append(message.Parts, t.takePartReceipts(t.sentBytes)...)
 	}
 	if all {
 		a.sentMs, a.progressed = a.madeMs, false
@@ -88,6 +89,6 @@ func (t *task) sendResult() {
 	l := t.attempt.link
 	t.end()
 	l.window.delivered(time.Now(), t.attempt.beganAt, t.cost, l.w.capacity)
-	l.sendResult(t.result(), t.sentBytes)
+	l.sendResult(t.result(), t.sentBytes, t.takePartReceipts(len(t.output)))
 	l.w.offerCredit()
 }

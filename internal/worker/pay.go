@@ -79,7 +79,9 @@ func (t *task) addPay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 	if t.stored, err = w.wallet.Hold(pay); errors.Is(err, wallet.ErrOverlap) || errors.Is(err, wallet.ErrDrawn) {
 		return work.BadPay, err
 	}
-	t.pay = cmp.Or(t.pay, pay)
+	if t.pay == nil {
+		t.pay = pay
+	}
 	return work.Failed, err
 }
 

@@ -56,7 +56,7 @@ func (w *worker) forgetUnread() {
 }
 
 // sendResult sends the rest of an output, from a place in it.
-func (l *link) sendResult(r unreadResult, from int) {
+func (l *link) sendResult(r unreadResult, from int, parts []work.PartReceipt) {
 	if t := r.unsent; t != nil {
 		if deliveredTasks.Inc(); t.pay != nil {
 			l.w.wallet.Delivered(t.price)
@@ -65,7 +65,7 @@ func (l *link) sendResult(r unreadResult, from int) {
 	}
 	r.link, r.unsent = l, nil
 	l.w.keep(r)
-	l.send(work.KindResult, &work.Result{Load: l.load(), ID: r.id, Receipt: r.receipt}, r.output[from:])
+	l.send(work.KindResult, &work.Result{Load: l.load(), ID: r.id, Receipt: r.receipt, Parts: parts}, r.output[from:])
 }
 
 // readOrRecalled takes a gateway's word on a result.
@@ -87,7 +87,7 @@ func (l *link) readOrRecalled(frame transport.Frame) error {
 	default:
 		r := results[i]
 		l.w.unread[l.incarnation] = slices.Delete(results, i, i+1)
-		l.sendResult(r, 0)
+		l.sendResult(r, 0, nil)
 	}
 	return nil
 }

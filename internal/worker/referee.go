@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -22,7 +23,7 @@ import (
 // settle answers a gateway's dispute. A fault of this machine's decides nothing: the dispute is declined, so that it is tried again.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
-	t.conclude(w.hear(w.alive, l.engine, &t.Offer, source, nil))
+	t.conclude(w.hear(w.alive, l.engine, &t.Offer, source, nil, nil))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.settling -= t.cost; t.settling {
@@ -32,8 +33,9 @@ func (t *task) settle(source *validate.Expectation) {
 }
 
 // hear makes a disputed job's output, and convicts whoever signed another. Damage in the source convicts nobody.
+// If the claims are for a part, source is that part's input, and the output is its media.
 // claimed is the output of a dispute's only claim, if the referee has it.
-func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source *validate.Expectation, claimed []byte) (proof.Receipt, []byte, error) {
+func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source *validate.Expectation, part *validate.Part, claimed []byte) (proof.Receipt, []byte, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	claims, finding := offer.Task.Claims, proof.Receipt{Job: offer.Job, Worker: w.id.Key()}
@@ -48,28 +50,52 @@ func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source 
 		}
 		return search()
 	}
-	output, err := runTwice(ctx, e, offer, source, doubt)
+	whole, err := runTwice(ctx, e, offer, source, doubt)
 	if err != nil {
 		return finding, nil, err
 	}
-	finding.Job.Source, finding.Output = proof.Digest(w.network.Key, &source.Source), proof.Sum(output)
+	evidence := &pb.Evidence{SourceStatement: canon.Marshal(&source.Source), Source: source.Data, RefereeOutput: whole, WorkerOutput: claimed}
+	if finding.Job.Source = proof.Digest(w.network.Key, &source.Source); part != nil {
+		finding.Job.Source, evidence.SourceStatement, evidence.RefereeOutput = part.ID(w.network.Key), canon.Marshal(part), part.Media(offer.Job.Profile, whole)
+	}
+	output := evidence.RefereeOutput
+	finding.Output = proof.Sum(output)
 	w.id.Sign(w.network.Key, &finding)
 	for _, claim := range claims {
 		if claim.Job != finding.Job || claim.Output == finding.Output || !claim.Worker.Signs(w.network.Key, &claim) {
 			continue
 		}
-		switch reason := doubt(output); {
+		reason := doubt(whole)
+		if reason == nil && part != nil && part.Mark != nil {
+			reason = w.doubtMark(ctx, e, offer, part, output)
+		}
+		switch {
 		case errors.Is(reason, engine.ErrDamaged):
 			slog.Warn("an output differs, but honest runs may differ on its source, so nobody is convicted",
 				"worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "reason", reason)
 		case reason != nil:
 			return finding, nil, fmt.Errorf("the search for damage failed: %w", reason)
 		default:
-			w.deliverVerdict(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate},
-				&pb.Evidence{SourceStatement: canon.Marshal(&source.Source), Source: source.Data, RefereeOutput: output, WorkerOutput: claimed})
+			w.deliverVerdict(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate}, proto.CloneOf(evidence))
 		}
 	}
 	return finding, output, nil
+}
+
+// doubtMark returns ErrDamaged unless an engine makes a part's media from its mark's bytes while it still waits for more.
+// One that wants more could make another part of whatever the accused was sent next, and a sender could frame it so.
+func (w *worker) doubtMark(ctx context.Context, e *localEngine, offer *Offer, part *validate.Part, media []byte) error {
+	dependent := fmt.Errorf("%w: its part %d depends on what follows its mark", engine.ErrDamaged, part.Index)
+	if !part.Expect.Finishes(offer.Job.Profile, int(part.Index)) {
+		return dependent
+	}
+	ctx, cancel := context.WithTimeoutCause(offer.into(ctx), w.cfg.patience.mark, dependent)
+	defer cancel()
+	made, err := engine.RunToMark(ctx, e, part, offer.Job.Profile, offer.Task.Beside...)
+	if err == nil && !bytes.Equal(made, media) {
+		return dependent
+	}
+	return err
 }
 
 // runTwice makes the rendition alone, and beside those that the accused made with it.

@@ -70,7 +70,7 @@ func (w *worker) dropIncarnation(incarnation []byte) {
 }
 
 func (w *worker) keepLinked(ctx context.Context, r *route) {
-	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol)
+	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol, work.ProtocolWithoutParts)
 	pause, lastError := minRedial, ""
 	defer w.noteLink(r.name, nil)
 	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {

@@ -21,6 +21,8 @@ const sourceTimeouts = 8
 type source struct {
 	prefix segment.Prefix
 	hash   proof.Hasher
+	// outline is only for an attempt that is made in parts.
+	outline *engine.Outline
 }
 
 func (l *link) chunk(frame transport.Frame) error {
@@ -36,7 +38,12 @@ func (l *link) chunk(frame transport.Frame) error {
 		a.reject(errors.New("a chunk takes back frames that were kept"))
 		return nil
 	}
-	if a.prefix.Frames, a.prefix.Ms = chunk.Frames, chunk.Ms; a.transcoder != nil {
+	a.prefix.Frames, a.prefix.Ms = chunk.Frames, chunk.Ms
+	if err := a.markParts(int(chunk.Parts)); err != nil {
+		a.reject(err)
+		return nil
+	}
+	if a.transcoder != nil {
 		a.transcoder.Write(a.prefix)
 	}
 	a.hash.Follow(a.prefix.Data)
@@ -53,6 +60,9 @@ func (l *link) trailer(frame transport.Frame) error {
 		return err
 	}
 	whole, err := a.expect(&trailer.Source)
+	if err == nil {
+		err = a.endParts(int(trailer.Parts), whole)
+	}
 	if err != nil {
 		a.reject(err)
 		return nil

@@ -52,16 +52,18 @@ type task struct {
 	paid, price ticket.Amount
 	stored      wallet.Mark
 
-	// released is the output that the engine has shown so far. Both belong to its callbacks.
-	released []byte
-	hash     proof.Hasher
+	// released is the output that the engine has shown so far. These belong to its callbacks.
+	released    []byte
+	hash        proof.Hasher
+	partsSigned int
 
 	// The worker's lock guards the rest.
 	answered, ending bool
 	// output is whole once there is a receipt. The link has had sentBytes of it.
-	output    []byte
-	sentBytes int
-	receipt   *proof.Receipt
+	output      []byte
+	sentBytes   int
+	receipt     *proof.Receipt
+	unsentParts []signedPart
 	// settling marks a dispute that has started. It runs to its end, and keeps its credit, even if cancelled.
 	settling bool
 }
@@ -92,15 +94,23 @@ func (t *task) sign(output []byte) (proof.Receipt, error) {
 	case !bytes.HasPrefix(output, t.released):
 		return proof.Receipt{}, fmt.Errorf("the engine's output does not begin with the %d bytes that it had released", len(t.released))
 	}
-	receipt := proof.Receipt{Job: t.Job, Output: t.hash.Sum(output), Worker: w.id.Key()}
-	if receipt.Job.Source = a.digest; t.pay != nil {
-		receipt.Ticket = proof.Digest(w.network.Key, &t.pay.Ticket)
-	}
-	w.id.Sign(w.network.Key, &receipt)
+	t.signParts(output, true)
+	receipt := t.signFor(a.digest, t.hash.Sum(output))
 	if t.pay == nil {
 		return receipt, nil
 	}
 	return receipt, w.wallet.Await(t.stored)
+}
+
+// signFor returns the receipt for an output of the source, or of the part, that has this digest.
+func (t *task) signFor(input, output proof.Hash) proof.Receipt {
+	w := t.attempt.link.w
+	receipt := proof.Receipt{Job: t.Job, Output: output, Worker: w.id.Key()}
+	if receipt.Job.Source = input; t.pay != nil {
+		receipt.Ticket = proof.Digest(w.network.Key, &t.pay.Ticket)
+	}
+	w.id.Sign(w.network.Key, &receipt)
+	return receipt
 }
 
 func (t *task) conclude(receipt proof.Receipt, output []byte, err error) {

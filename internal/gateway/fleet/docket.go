@@ -44,6 +44,9 @@ func (d disputes) Doubt(out *scheduler.Output, beside []proof.Profile) {
 }
 
 func (d disputes) evidence(out *scheduler.Output) *v1.Evidence {
+	if part := out.Part; part != nil {
+		return &v1.Evidence{SourceStatement: canon.Marshal(part), Source: part.Expect.Data, WorkerOutput: out.Data}
+	}
 	src := d.seg.source.Load()
 	return &v1.Evidence{SourceStatement: canon.Marshal(&src.Source), Source: src.Whole.Data, WorkerOutput: out.Data}
 }

@@ -28,9 +28,11 @@ type link struct {
 	key     proof.Key
 	engine  string
 	process work.Process
-	chatter *rate.Limiter
-	line    line
-	wake    chan struct{}
+	// makesParts says that its protocol has them.
+	makesParts bool
+	chatter    *rate.Limiter
+	line       line
+	wake       chan struct{}
 	// ended is closed once the scheduler has had its last message.
 	ended chan struct{}
 	// posted counts its events.
@@ -66,9 +68,12 @@ type task struct {
 	// ended says that the trailer was sent. The link's lock guards it.
 	ended bool
 	// The reader keeps the output here, unless it overran its bound.
-	parts   [][]byte
+	pieces  [][]byte
 	bytes   int
 	overran bool
+	// inParts says that it owes a receipt for each part, of which the reader has had partsRead.
+	inParts   bool
+	partsRead int
 }
 
 func (f *Fleet) newLink(conn *transport.Conn, engine string, process work.Process) *link {
@@ -163,7 +168,7 @@ func (l *link) prepare(send scheduler.Send) {
 	switch m := send.Head.(type) {
 	case *work.Assign:
 		for _, offered := range m.Tasks {
-			t := &task{seg: send.Owner.(*Segment), evidence: send.Evidence, attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
+			t := &task{seg: send.Owner.(*Segment), evidence: send.Evidence, attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay), inParts: m.InParts}
 			l.mu.Lock()
 			l.tasks[offered.ID] = t
 			l.mu.Unlock()

@@ -126,7 +126,7 @@ func replay(conn *transport.Conn, id *identity.Identity, network proof.Key, src 
 			for _, task := range attempts[chunk.Attempt].Tasks {
 				output := outputs[task.Profile]
 				part := output[len(output)*sentMs[chunk.Attempt]/2000 : len(output)*int(chunk.Ms)/2000]
-				progress.Parts, payload = append(progress.Parts, work.Part{Task: task.ID, Bytes: uint32(len(part))}), append(payload, part)
+				progress.Pieces, payload = append(progress.Pieces, work.Piece{Task: task.ID, Bytes: uint32(len(part))}), append(payload, part)
 			}
 			sentMs[chunk.Attempt] = int(chunk.Ms)
 			_ = conn.Send(work.KindProgress, &progress, payload...)

@@ -19,8 +19,8 @@ import (
 const (
 	// A link may carry this much that the gateway did not ask for: all but wanted results. Each 16 KiB of unwanted output counts as a message.
 	messagesPerSecond, messageBurst, messageBytes = 5000, 10_000, 16 << 10
-	// maxParts is more than the frames of the longest segment.
-	maxParts = 1000
+	// maxPieces is more than the frames of the longest segment.
+	maxPieces = 1000
 )
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
@@ -90,47 +90,55 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 		return err
 	}
 	total, unwanted, came := 0, 0, l.Heard()
-	for _, part := range m.Parts {
-		total += int(part.Bytes)
+	for _, piece := range m.Pieces {
+		total += int(piece.Bytes)
 	}
 	if total != frame.PayloadBytes {
-		return errors.New("the payload is not the sum of its parts")
+		return errors.New("the payload is not the sum of its pieces")
 	}
 	l.hear(m.Load, func() { l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms) })
-	for _, part := range m.Parts {
-		t := l.task(part.Task, false)
+	for _, piece := range m.Pieces {
+		t := l.task(piece.Task, false)
 		if t == nil {
 			// Even a cancelled task is held until the worker has answered it.
 			return errors.New("it sent output for a task that it does not hold")
 		}
 		overran := t.overran
-		if err := l.readPart(t, int(part.Bytes)); err != nil {
+		if err := l.readPiece(t, int(piece.Bytes)); err != nil {
 			return err
 		}
 		if t.overran {
-			unwanted += int(part.Bytes)
+			unwanted += int(piece.Bytes)
 		}
 		if t.overran != overran {
-			l.answer(m.Load, func() { l.fleet.scheduler.Overran(l.worker, part.Task) })
+			l.answer(m.Load, func() { l.fleet.scheduler.Overran(l.worker, piece.Task) })
 		}
 	}
 	l.timePayload(total, came)
+	for i := range m.Parts {
+		if err := l.receivePart(l.task(m.Parts[i].Task, false), &m.Parts[i]); err != nil {
+			return err
+		}
+	}
+	if len(m.Parts) > 0 {
+		signal(l.fleet.wake)
+	}
 	return l.allow(unwanted)
 }
 
-// readPart adds the next bytes of the frame to a task's output. An output that passes its bound is dropped, and
+// readPiece adds the next bytes of the frame to a task's output. An output that passes its bound is dropped, and
 // costs only its task, since the source may be at fault. No source explains one that passes the protocol's limit.
-func (l *link) readPart(t *task, size int) error {
+func (l *link) readPiece(t *task, size int) error {
 	if t.bytes += size; t.bytes > proof.MaxOutputBytes {
 		return fmt.Errorf("an output is over the limit of %d bytes", proof.MaxOutputBytes)
 	}
-	if t.overran = t.overran || t.bytes > t.seg.maxBytes(t.profile) || len(t.parts) > maxParts; t.overran {
-		t.parts = nil
+	if t.overran = t.overran || t.bytes > t.seg.maxBytes(t.profile) || len(t.pieces) > maxPieces; t.overran {
+		t.pieces = nil
 		return l.SkipPayload(size)
 	}
-	part := segment.NewBuffer(size)[:size]
-	t.parts = append(t.parts, part)
-	return l.ReadPayload(part)
+	piece := segment.NewBuffer(size)[:size]
+	t.pieces = append(t.pieces, piece)
+	return l.ReadPayload(piece)
 }
 
 func (l *link) receiveResult(frame transport.Frame) error {
@@ -148,11 +156,12 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
 	out := &scheduler.Output{Receipt: m.Receipt, Missing: true, Offset: l.Consumed()}
 	came := l.Heard()
-	err := l.readPart(t, frame.PayloadBytes)
+	err := l.readPiece(t, frame.PayloadBytes)
 	l.timePayload(frame.PayloadBytes, came)
 	if err != nil && t.bytes <= proof.MaxOutputBytes {
 		return err
 	}
+	partsErr := l.receiveLastParts(t, &m)
 	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
 		var flaw error
 		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
@@ -160,16 +169,16 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	}
 	l.lastRead.Store(uint64(m.ID))
 	l.answer(m.Load, func() { l.fleet.scheduler.Delivered(l.worker, m.ID, out) })
-	return err
+	return cmp.Or(err, partsErr)
 }
 
-// join gives up the parts. Unlike slices.Concat, bytes.Join does not clear its memory first.
+// join gives up the pieces. Unlike slices.Concat, bytes.Join does not clear its memory first.
 func (t *task) join() []byte {
-	whole := bytes.Join(t.parts, nil)
-	for _, part := range t.parts {
-		segment.FreeBuffer(part)
+	whole := bytes.Join(t.pieces, nil)
+	for _, piece := range t.pieces {
+		segment.FreeBuffer(piece)
 	}
-	t.parts = nil
+	t.pieces = nil
 	return whole
 }
 

@@ -32,6 +32,7 @@ type Segment struct {
 	// Readers need these before the scheduler has heard of them. source is nil until the trailer.
 	input  atomic.Pointer[segment.Prefix]
 	source atomic.Pointer[Source]
+	parts  atomic.Pointer[[]*scheduler.Part]
 	done   chan struct{}
 }
 
@@ -66,14 +67,20 @@ func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
 // Feed passes on more of a source.
 func (f *Fleet) Feed(seg *Segment, input segment.Prefix) {
 	seg.input.Store(&input)
-	f.post(func() { f.scheduler.Input(&seg.Segment, input) })
+	parts := seg.Parts()
+	f.post(func() {
+		seg.SetParts(parts)
+		f.scheduler.Input(&seg.Segment, input)
+	})
 }
 
 // End passes on the rest of a source, and sets Width and Height, which the caller must not read again until Done.
 // If the segment is not wanted, its trailer is the gateway's own, and only lets the workers sign for what they have done.
 func (f *Fleet) End(seg *Segment, src *Source, wanted bool) {
 	seg.source.Store(src)
+	parts := seg.Parts()
 	f.post(func() {
+		seg.SetParts(parts)
 		// If sound came first, the picture was not known until now.
 		seg.Width, seg.Height, seg.WorkMs = src.Expect.Info.Picture.Width, src.Expect.Info.Picture.Height, src.Expect.WorkMs
 		f.scheduler.End(&seg.Segment, src.Whole, &src.Trailer, wanted)

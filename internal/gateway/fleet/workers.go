@@ -21,9 +21,11 @@ import (
 
 const helloTimeout = 5 * time.Second
 
-// Protocol serves workers and referees on the gateway's link port.
-func (f *Fleet) Protocol() transport.Protocol {
-	return transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: f.serve}
+// Protocol serves workers and referees on the gateway's link port, under one of the two names that package work has.
+func (f *Fleet) Protocol(name string) transport.Protocol {
+	return transport.Protocol{Name: name, Limits: work.Limits, Serve: func(ctx context.Context, conn *transport.Conn) error {
+		return f.serve(ctx, conn, name != work.ProtocolWithoutParts)
+	}}
 }
 
 // member joins the ledger's record of a worker with the verdicts that it may not show yet.
@@ -36,7 +38,7 @@ func (f *Fleet) member(key proof.Key) scheduler.Member {
 }
 
 // serve runs one link to a worker or a referee.
-func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
+func (f *Fleet) serve(ctx context.Context, conn *transport.Conn, makesParts bool) error {
 	helloTimer := time.AfterFunc(helloTimeout, conn.Close)
 	defer helloTimer.Stop()
 	var hello work.Hello
@@ -74,6 +76,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 
 	defer conn.AcceptLanes()()
 	l := f.newLink(conn, hello.Engine, process)
+	l.makesParts = makesParts
 	// The link that this one replaces may hold results that are earned.
 	for old := f.connect(l, peer, &hello); old != nil; old = f.connect(l, peer, &hello) {
 		old.Abort()
@@ -132,6 +135,7 @@ func (f *Fleet) connect(l *link, peer identity.Peer, hello *work.Hello) (old *li
 		}
 		m.Engine, m.Cores = hello.Engine, int(hello.Cores)
 		f.links[l.key], l.worker = l, f.scheduler.Connect(m, referee, l)
+		l.worker.MakesParts = l.makesParts
 		f.publish()
 	})
 	return old

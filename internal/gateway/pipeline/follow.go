@@ -71,6 +71,9 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 			if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
 				return err
 			}
+			if err := p.markParts(t, next, &read.hasher); err != nil {
+				return err
+			}
 			t.input = next.Prefix
 			p.Fleet.Feed(&t.Segment, t.input)
 			heard = p.Awake()
@@ -124,6 +127,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 	if t.exposed() {
 		p.Fleet.CheckAll(&t.Segment)
 	}
+	p.endParts(t, src.Expect)
 	p.end(t, src, true)
 	return nil
 }

@@ -49,6 +49,13 @@ func renditionOf(name string, out *scheduler.Output) rendition {
 	return r
 }
 
+// audioRendition lists a source's audio, or a part of it.
+func audioRendition(source *validate.Expectation, data []byte) rendition {
+	r := newRendition(proof.AudioRendition, proof.Sum(data), data, validate.Shape{Codecs: source.Info.Audio.Name})
+	r.derived = true
+	return r
+}
+
 // renditions returns all that can be listed of a segment that the scheduler is done with, in the order of its channel's.
 func (p *Pipeline) renditions(t *transcoding) []rendition {
 	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.Expect
@@ -73,10 +80,7 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 				all = append(all, renditionOf(rung.Name, &t.Outputs[0]))
 			}
 		case source.Info.Audio.Codec != 0:
-			data := source.Audio()
-			audio := newRendition(rung.Name, proof.Sum(data), data, validate.Shape{Codecs: source.Info.Audio.Name})
-			audio.derived = true
-			all = append(all, audio)
+			all = append(all, audioRendition(source, source.Audio()))
 		}
 	}
 	return all
@@ -84,12 +88,19 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 
 // seal returns the encoded proof of a segment's renditions.
 func (p *Pipeline) seal(t *transcoding, renditions []rendition) []byte {
-	sealed := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *p.Incarnation.Certificate}
+	sealed := p.sealChain(t, t.source.Digest, renditions)
+	sealed.Source = t.source.Source
+	return canon.Append(make([]byte, 0, 512+256*len(renditions)), sealed)
+}
+
+// sealChain returns all of a proof but its source, for the renditions of a source or a part with that digest.
+func (p *Pipeline) sealChain(t *transcoding, input proof.Hash, renditions []rendition) *proof.Proof {
+	sealed := &proof.Proof{Channel: t.channel.Certificate, Gateway: *p.Incarnation.Certificate}
 	if t.in.Delegated {
 		sealed.Delegation = t.channel.Delegation
 	}
 	sealed.Receipts = make([]proof.Receipt, 0, len(renditions))
-	sealed.Seal = proof.Seal{Source: t.source.Digest, Receipts: make([]proof.Hash, 0, len(renditions))}
+	sealed.Seal = proof.Seal{Source: input, Receipts: make([]proof.Hash, 0, len(renditions))}
 	for i := range renditions {
 		if r := &renditions[i]; r.receipt != nil {
 			sealed.Receipts, sealed.Seal.Receipts = append(sealed.Receipts, *r.receipt), append(sealed.Seal.Receipts, proof.Digest(p.Network.Key, r.receipt))
@@ -98,5 +109,5 @@ func (p *Pipeline) seal(t *transcoding, renditions []rendition) []byte {
 		}
 	}
 	p.Incarnation.Sign(p.Network.Key, &sealed.Seal)
-	return canon.Append(make([]byte, 0, 512+256*len(renditions)), &sealed)
+	return sealed
 }

@@ -76,9 +76,10 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	p.count(t)
 	in.Memory.PaidFor()
 	t.MayBuy, t.reopened = t.mayBuy, opened.Reopened
-	t.Resent = t.source != nil && t.exposed()
+	t.Resent = (t.source != nil || t.InParts) && t.exposed()
 	t.bought.Store(t.source != nil)
 	t.billBy = p.Fleet.ChargeBy()
+	defer p.followParts(t)()
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
 	t.times.Leased = time.Now()

@@ -71,6 +71,7 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }; slices.ContainsFunc(t.Ladder, needless) {
 		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
 	}
+	t.InParts = t.hasParts(first)
 	return t, nil
 }
 
@@ -86,8 +87,10 @@ func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Mil
 
 func (t *transcoding) sole() bool { return t.in.Sole != nil && t.in.Sole() }
 
-// exposed reports whether another gateway may have had the trailer, so that outputs may have failed a check there.
-func (t *transcoding) exposed() bool { return t.reopened && !t.claim.Sole() }
+// exposed reports whether another gateway may have had the trailer or a mark, so that outputs may have failed a check there.
+func (t *transcoding) exposed() bool {
+	return t.reopened && (t.channel.Settings.GetLowLatency() || !t.claim.Sole())
+}
 
 // mayBuy lets a closed source be checked though its position is given up.
 func (t *transcoding) mayBuy() bool { return t.closed.Load() || t.claim.Sure() }

@@ -37,6 +37,9 @@ type attempt struct {
 	gaveResult bool
 	trace      Trace
 	progress
+	// inParts says that its worker is asked for parts. partChunks has, for each so far, the index of the chunk that asked.
+	inParts    bool
+	partChunks []int
 
 	// Its link's writer drops all of it after startBy, and the rest of its source once it is over. unsent is the writer's own.
 	startBy time.Time
@@ -99,6 +102,7 @@ type task struct {
 
 	taskPay
 	taskChecks
+	taskParts
 }
 
 // hasAll reports whether the attempt has been sent the whole source. No result can come before.
@@ -131,6 +135,8 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	assign := &work.Assign{
 		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Rate: a.rate, Tasks: make([]work.Task, 0, len(jobs)),
 	}
+	a.inParts = seg.InParts && w.MakesParts && why != purposeDispute
+	assign.InParts = a.inParts
 	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.Owner, attempt: a}
 	if a.trace = (Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now}); why == purposeFirst && jobs[0].started() {
 		a.trace.Purpose = "retry"
@@ -180,19 +186,22 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	return true
 }
 
-// feed sends an attempt all of the source that it lacks, as one chunk.
+// feed sends an attempt all of the source that it lacks, as one chunk unless there are marks in it.
 func (s *Scheduler) feed(a *attempt) {
 	seg := a.seg
+	a.askForParts()
 	rest := seg.input.Data[a.sentBytes:]
 	a.sentBytes = len(seg.input.Data)
 	if seg.trailer == nil {
 		a.sent(s.now, seg.input, false)
 		s.noteQueue(a)
-		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
+		if len(rest) > 0 || !a.inParts {
+			a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
+		}
 	} else if repays := s.reprice(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input, true)
 		s.noteQueue(a)
-		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
+		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays, Parts: a.partsInAll()}, rest)
 		s.noteEnding(a)
 	}
 }

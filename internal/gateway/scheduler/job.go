@@ -56,6 +56,7 @@ type job struct {
 	retrialAt                  time.Time
 
 	jobChecks
+	jobParts
 	hopeless, handedOver bool
 }
 

@@ -143,20 +143,23 @@ func (a *attempt) catchingUp() bool {
 }
 
 // expected returns the latest that a healthy worker would finish the attempt's next chunk.
-func (a *attempt) expected() time.Time {
-	c, h := a.chunks[a.finished], a.seg.Header
+func (a *attempt) expected() time.Time { return a.expectedAfter(a.finishedAt, a.finished) }
+
+// expectedAfter does the same for any chunk, given when the one before it was finished.
+func (a *attempt) expectedAfter(finishedAt time.Time, index int) time.Time {
+	c, h := a.chunks[index], a.seg.Header
 	ms := float64(c.toMs - c.fromMs)
 	if h.FrameRate > 0 {
 		frameMs := 1e6 / float64(h.FrameRate)
 		// Frames can come in a bunch. One more or less is only rounding.
-		if ms = max(ms, (float64(c.toFrame-c.fromFrame)-1)*frameMs); a.finished == 0 {
+		if ms = max(ms, (float64(c.toFrame-c.fromFrame)-1)*frameMs); index == 0 {
 			ms += preRollShare * float64(h.LeadIn) * frameMs
 		}
 	}
 	if a.purpose == purposeDispute {
 		ms *= 2
 	}
-	return later(a.finishedAt, c.sentAt).Add(a.seg.pace.of(uint32(paceSlack * ms)))
+	return later(finishedAt, c.sentAt).Add(a.seg.pace.of(uint32(paceSlack * ms)))
 }
 
 // reach takes the worker's word that it has finished the chunks up to ms. Only its results finish the last one.
@@ -172,22 +175,33 @@ func (a *attempt) reach(now time.Time, ms uint32) {
 	}
 }
 
-// lagOf asks whether an attempt can still end on time. It judges none in the first half of its segment:
-// an engine starts slowly, and one that is started halfway still catches up.
-func (s *Scheduler) lagOf(a *attempt) lag {
+// withGrace returns when a chunk that is expected at some time is overdue.
+func (a *attempt) withGrace(expected time.Time, index int) time.Time {
+	c := a.chunks[index]
+	return later(expected, c.sentAt.Add(c.queued)).Add(progressGrace + a.worker.roundTrip)
+}
+
+// chunkDue returns when an attempt must finish its next chunk, if it is to end on time. It reports false in the first half
+// of the segment: an engine starts slowly, and one that is started halfway still catches up.
+func (s *Scheduler) chunkDue(a *attempt) (due time.Time, owes bool) {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && !seg.halfIn() {
-		return keepingUp
+		return due, false
 	}
-	w := a.worker
-	due := a.expected().Add(progressGrace + w.roundTrip)
+	w, due := a.worker, a.expected()
 	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.partOfWorker(w).busy || w.booked()) {
 		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
 	}
-	if c := a.chunks[a.finished]; c.queued > 0 {
-		due = later(due, c.sentAt.Add(c.queued+progressGrace+w.roundTrip))
+	return a.withGrace(due, a.finished), true
+}
+
+// lagOf asks whether an attempt can still end on time, and deliver each part on time.
+func (s *Scheduler) lagOf(a *attempt) lag {
+	due, owes := s.chunkDue(a)
+	if partDue, owesPart := a.partDue(); owesPart && (!owes || partDue.Before(due)) {
+		due, owes = partDue, true
 	}
 	switch {
-	case !s.overdue(w, due):
+	case !owes || !s.overdue(a.worker, due):
 		return keepingUp
 	case s.now.Sub(due) > stuckAfter:
 		return stuck

@@ -16,6 +16,8 @@ const fullFailure = 1.0 / 16
 
 // An Output is a task's result, bound to its job by a valid receipt.
 type Output struct {
+	// Part is set if it is only that part of the task's output. Data is then the part's media.
+	Part    *Part
 	Receipt proof.Receipt
 	Data    []byte
 	Shape   validate.Shape

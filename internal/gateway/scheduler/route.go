@@ -227,6 +227,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += 2 // Only a referee on its engine can convict it.
 		case w.onTrial() && (why != purposeCheck || s.hedging(jobs[0])):
 			score += 2
+		case seg.InParts && !w.MakesParts:
+			score += 2 // The segment would have no parts.
 		case w.probation > 0 && why == purposeFirst && s.trials < 1:
 			score += trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
 		case why != purposeCheck && s.reservedFrom(seg, w):

@@ -65,6 +65,10 @@ type Segment struct {
 	Owner  Owner
 	// Docket, if set, keeps its disputes beyond this gateway.
 	Docket Docket
+	// InParts has workers sign for each part too, and needs a Docket. OnPart is then given each part that has passed
+	// its checks, in order, with one output for each job. It may not wait.
+	InParts bool
+	OnPart  func([]*Output)
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
@@ -83,6 +87,9 @@ type Segment struct {
 	began   time.Time
 	input   segment.Prefix
 	trailer *segment.Trailer
+	// parts holds those that its source finishes so far, of which partsPassed have been handed over.
+	parts       []*Part
+	partsPassed int
 	// allJobs also has those that hold outputs on engines that its jobs have left.
 	jobs, allJobs []*job
 	// attempts holds those that are running, and history all.
@@ -233,6 +240,7 @@ func (s *Scheduler) advance(seg *Segment) {
 	if !s.fill(seg) {
 		s.enqueue(seg)
 	}
+	s.handOverParts(seg)
 	s.settle(seg)
 }
 

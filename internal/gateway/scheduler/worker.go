@@ -58,6 +58,8 @@ const (
 type Worker struct {
 	Member
 	Referee bool
+	// MakesParts says that its link's protocol has them. The link's owner sets it.
+	MakesParts bool
 
 	link      Link
 	state     linkState

@@ -108,6 +108,12 @@ func (c *Client) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast,
 	return answer.Broadcast, err
 }
 
+// LowLatency implements ingest.Pipeline, by the answer to the channel's last segment.
+func (c *Client) LowLatency(channel string) bool {
+	r, err := c.route(channel)
+	return err == nil && r.sender.LowLatency()
+}
+
 // Submit implements ingest.Pipeline.
 func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
 	channel := s.Header.Channel

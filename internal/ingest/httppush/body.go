@@ -80,7 +80,7 @@ func (b *body) addChunk(c push.Chunk, mediaBytes uint32) error {
 		return err
 	}
 	b.last, b.sentMs = c, cmp.Or(b.sentMs, c.Ms, 1)
-	b.stream.Append(nil, c.Frames, c.Ms)
+	b.stream.AppendMarked(nil, c.Frames, c.Ms, c.Mark)
 	if b.delegated() {
 		b.stream.Show() // An ingest process has chosen its chunks for the workers already.
 	}

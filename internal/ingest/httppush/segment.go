@@ -48,6 +48,7 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 		return ingest.Result{}, err
 	}
 	result, err := s.submitBody(r, from, progress)
+	defer s.showLowLatency(w, progress, from.Channel)
 	switch {
 	case s.delegated():
 		err = s.explain(r.Context(), from, err)
@@ -57,6 +58,13 @@ func (s *server) takeSegment(w http.ResponseWriter, r *http.Request, progress *p
 		s.ReportResult(from.Channel, result)
 	}
 	return result, err
+}
+
+// showLowLatency ends the signs of life, which share the reply's headers.
+func (s *server) showLowLatency(w http.ResponseWriter, progress *progress, channel string) {
+	if progress.stop(); s.Pipeline.LowLatency(channel) {
+		w.Header().Set(push.HeaderLowLatency, "1")
+	}
 }
 
 func (s *server) submitBody(r *http.Request, from sender, progress *progress) (result ingest.Result, err error) {
@@ -82,6 +90,7 @@ func (s *server) submitBody(r *http.Request, from sender, progress *progress) (r
 	defer s.Limits.Release(channel)
 	b.memory, b.stream = s.Memory.Hold(channel), segment.New(b.header.NominalMs, 0)
 	defer b.memory.Release()
+	b.stream.LowLatency = s.Pipeline.LowLatency(channel)
 
 	if trailer != nil {
 		err = b.addTrailer(trailer, mediaBytes)

@@ -51,13 +51,14 @@ func (s *server) pushStart(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(broadcast)
 }
 
-func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content io.Reader) (_ push.Broadcast, err error) {
+func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *progress) (_ push.Broadcast, err error) {
 	came := s.Arrival()
 	from, err := s.authorizePush(w, r)
 	if err != nil {
 		return push.Broadcast{}, err
 	}
 	request, channel := from.Request, from.Channel
+	defer s.showLowLatency(w, content, channel)
 	var body push.Start
 	media, err := readJSON(content, &body)
 	if err != nil {

@@ -51,3 +51,6 @@ func (Lenient) AwaitListed(_ context.Context, _ string, position proof.Position)
 func (Lenient) ClaimUploads(context.Context, string, playlist.UploadClaim) (*playlist.Uploads, error) {
 	return nil, ingest.ErrUnavailable
 }
+
+// LowLatency implements ingest.Pipeline.
+func (Lenient) LowLatency(string) bool { return false }

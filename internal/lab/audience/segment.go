@@ -71,6 +71,7 @@ func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
 		defer cancel()
 	}
 	header, stream := e.Source.Header(), segment.New(e.Source.DurationMs, 0)
+	stream.LowLatency = t.sender.LowLatency()
 	var sending sync.WaitGroup
 	for step, end, began := uint32(1), 0, false; step <= last; step++ {
 		t.Clock.Sleep(ctx, t.release(t.captured(step)))

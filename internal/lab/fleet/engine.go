@@ -72,7 +72,9 @@ func (a *agent) startHonest(h *proof.Header, jobs []job, renditions []engine.Ren
 		}
 	}
 	p.Transcoder = a.builtin.Start(h, renditions, progress)
-	return simulate(a.cpu, h.NominalMs, jobs, p)
+	s := simulate(a.cpu, h.NominalMs, jobs, p)
+	s.inParts = renditions[0].InParts
+	return s
 }
 
 // A poisoner notes whether a source is one on which every engine fails.

@@ -27,6 +27,7 @@ type simulation struct {
 	cpu       *cpu
 	inner     engine.Transcoder
 	nominalMs uint32
+	inParts   bool
 	jobs      []job
 	threads   []*thread
 	// slowest ends every chunk last, since busy threads get equal shares. Only its bursts wake the process.
@@ -91,7 +92,7 @@ func (s *simulation) spend(ms uint32, last bool, done func()) {
 	if s.unfinished++; last {
 		s.cpu.turns.Whole(&s.turn, s.ms-s.finishedMs)
 	} else {
-		s.cpu.turns.Chunk(&s.turn, s.nominalMs-min(s.ms, s.nominalMs))
+		s.cpu.turns.Chunk(&s.turn, turns.LeftMs(s.nominalMs, s.ms, s.finishedMs, s.inParts))
 	}
 	upTo := s.ms
 	for i, t := range s.threads {

@@ -12,11 +12,14 @@ type Settings struct {
 	CheckPercent    uint32 `yaml:"check_percent"`
 	SourceRendition bool   `yaml:"source_rendition"`
 	AudioRendition  bool   `yaml:"audio_rendition"`
+	// LowLatencyShare is the share of channels that have that setting. They are spread evenly.
+	LowLatencyShare float64 `yaml:"low_latency_share"`
 }
 
-// Record returns them as the ledger takes them.
-func (s Settings) Record() *tombolav1.ChannelSettings {
-	return &tombolav1.ChannelSettings{CheckPercent: &s.CheckPercent, SourceRendition: &s.SourceRendition, AudioRendition: &s.AudioRendition}
+// Record returns those of one channel as the ledger takes them.
+func (s Settings) Record(channel int) *tombolav1.ChannelSettings {
+	lowLatency := int(float64(channel+1)*s.LowLatencyShare) > int(float64(channel)*s.LowLatencyShare)
+	return &tombolav1.ChannelSettings{CheckPercent: &s.CheckPercent, SourceRendition: &s.SourceRendition, AudioRendition: &s.AudioRendition, LowLatency: &lowLatency}
 }
 
 // Renditions returns the default ladder, and then the renditions that need no worker.

@@ -111,16 +111,12 @@ func (c *Client) Evidence(ctx context.Context, network proof.Key, conviction *pb
 
 // CheckEvidence refuses any part that is not the one which a conviction's signed statements name.
 func CheckEvidence(network proof.Key, c *pb.Conviction, e *pb.Evidence) error {
-	var (
-		receipt, verdict proof.Receipt
-		source           proof.Source
-	)
+	var receipt, verdict proof.Receipt
 	if err := errors.Join(canon.Unmarshal(c.Receipt, &receipt), canon.Unmarshal(c.Verdict, &verdict)); err != nil {
 		return err
 	}
-	switch {
-	case len(e.Source)+len(e.SourceStatement) > 0 && (canon.Unmarshal(e.SourceStatement, &source) != nil ||
-		proof.Digest(network, &source) != receipt.Job.Source || proof.Sum(e.Source) != source.Hash):
+	switch source, _, named := proof.ParseInput(network, &receipt.Job, e.SourceStatement); {
+	case len(e.Source)+len(e.SourceStatement) > 0 && (!named || proof.Sum(e.Source) != source.Hash):
 		return fmt.Errorf("the source is not that of conviction %x", c.Id)
 	case len(e.WorkerOutput) > 0 && proof.Sum(e.WorkerOutput) != receipt.Output:
 		return fmt.Errorf("the worker's output is not that of conviction %x", c.Id)

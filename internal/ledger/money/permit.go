@@ -59,7 +59,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		_, err = s.accountFor(caller, c.ReviewRefunds.Account, ownerOrAdmin)
 	case *moneyv1.Command_CreateChannel:
 		err = s.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
-		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings), s.permitRecording(c.CreateChannel.Settings))
+		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings), s.permitSettings(c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.channels[c.UpdateChannel.Name]
 		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete {
@@ -69,7 +69,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 			return Refuse(Denied, "only the admin may suspend or resume a channel")
 		}
 		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
-		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings), s.permitRecording(c.UpdateChannel.Settings))
+		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings), s.permitSettings(c.UpdateChannel.Settings))
 	case *moneyv1.Command_CreateSigningKey:
 		err = s.checkOpen(caller, c.CreateSigningKey.Account, ownerOrAdmin)
 	case *moneyv1.Command_RevokeSigningKey:

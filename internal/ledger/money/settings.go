@@ -17,6 +17,14 @@ func checkSettings(s *pb.ChannelSettings) error {
 	return nil
 }
 
+// permitSettings refuses those that the network's version does not have yet.
+func (s *state) permitSettings(asked *pb.ChannelSettings) error {
+	if asked != nil && asked.LowLatency != nil && s.format < version6 {
+		return Refuse(Unmet, "low latency needs version %d; finalize the network's upgrade first", version6)
+	}
+	return s.permitRecording(asked)
+}
+
 // Renditions returns all that a channel's next broadcast lists, highest first: its ladder, and those that its settings add.
 func Renditions(c *pb.Channel) []proof.Profile {
 	all := Ladder(c.Ladder)

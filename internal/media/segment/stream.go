@@ -9,6 +9,7 @@ import (
 )
 
 // Chunks get shorter toward a segment's nominal end, because only the last one is waited for.
+// On a low-latency channel each part is, so all chunks are of the shortest.
 const (
 	LongestChunkMs  = 250
 	shortestChunkMs = 60
@@ -34,6 +35,8 @@ type Trailer struct {
 // A Snapshot is what a Stream's readers may see at one moment.
 type Snapshot struct {
 	Prefix
+	// Mark is the signature of the prefix's proof.Mark, if its sender made one.
+	Mark *proof.Signed
 	// Trailer is set once Prefix is the whole source, and Err once it never will be.
 	Trailer *Trailer
 	Err     error
@@ -43,8 +46,12 @@ type Snapshot struct {
 
 // A Stream has one writer, who adds frames as they come. Its readers see them in chunks.
 type Stream struct {
+	// LowLatency is set, if at all, by the writer before it adds anything.
+	LowLatency bool
+
 	nominalMs uint32
 	written   Prefix
+	mark      *proof.Signed
 	ended     chan struct{}
 
 	mu      sync.Mutex
@@ -81,7 +88,11 @@ func (s *Stream) extended(data []byte) []byte {
 }
 
 // Append copies in whole frames, with the totals that they bring the segment to.
-func (s *Stream) Append(data []byte, frames, ms uint32) {
+func (s *Stream) Append(data []byte, frames, ms uint32) { s.AppendMarked(data, frames, ms, nil) }
+
+// AppendMarked is Append with the signature of the mark of all bytes so far.
+func (s *Stream) AppendMarked(data []byte, frames, ms uint32, mark *proof.Signed) {
+	s.mark = mark
 	if s.written = (Prefix{s.extended(data), frames, ms}); len(s.shown.Data) == 0 || s.UntilChunkMs() == 0 {
 		s.show(nil, nil)
 	}
@@ -98,13 +109,16 @@ func (s *Stream) Show() {
 func (s *Stream) UntilChunkMs() uint32 {
 	// Only the writer changes shown, so it reads it without the lock.
 	left := s.nominalMs - min(s.shown.Ms, s.nominalMs)
+	if s.LowLatency {
+		left = 0
+	}
 	due := s.shown.Ms + min(max(left/2, shortestChunkMs), LongestChunkMs)
 	return due - min(s.written.Ms, due)
 }
 
 // End copies in the last frames, if any, and shows all with the trailer.
 func (s *Stream) End(data []byte, trailer Trailer) {
-	s.written = Prefix{s.extended(data), trailer.Source.Frames, trailer.Source.DurationMs}
+	s.written, s.mark = Prefix{s.extended(data), trailer.Source.Frames, trailer.Source.DurationMs}, nil
 	s.show(&trailer, nil)
 }
 
@@ -136,5 +150,5 @@ func (s *Stream) show(trailer *Trailer, err error) {
 	} else {
 		close(s.ended)
 	}
-	s.shown = Snapshot{s.written, trailer, err, s.changed}
+	s.shown = Snapshot{s.written, s.mark, trailer, err, s.changed}
 }

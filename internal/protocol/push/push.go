@@ -33,6 +33,8 @@ const (
 	HeaderCause = "Tombola-Cause"
 	// HeaderElsewhere may come with a partial outcome. It is the base URL of a gateway that has room for all of the ladder.
 	HeaderElsewhere = "Tombola-Elsewhere"
+	// HeaderLowLatency comes with the answer to a start or a segment of such a channel. It asks for a chunk every 60 ms, each with its Mark.
+	HeaderLowLatency = "Tombola-Low-Latency"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"
 )

@@ -35,7 +35,11 @@ type Header struct {
 }
 
 // A Chunk has whole frames as its media. Its fields are the totals so far, as in segment.Prefix.
-type Chunk struct{ Frames, Ms uint32 }
+type Chunk struct {
+	Frames, Ms uint32
+	// Mark, if set, is the broadcaster's signature of the proof.Mark of all media so far. The gateway picks the marks that finish parts.
+	Mark *proof.Signed
+}
 
 // A Trailer has the rest of the source as its media.
 type Trailer struct {
@@ -48,7 +52,13 @@ type Trailer struct {
 }
 
 func (*Header) kind() byte { return 'H' }
-func (*Chunk) kind() byte  { return 'C' }
+
+func (k *Chunk) kind() byte {
+	if k.Mark != nil {
+		return 'M'
+	}
+	return 'C'
+}
 
 func (t *Trailer) kind() byte {
 	if t.Sole {
@@ -67,6 +77,9 @@ func (h *Header) Fields(c *canon.Codec) {
 func (k *Chunk) Fields(c *canon.Codec) {
 	canon.U32(c, &k.Frames)
 	canon.U32(c, &k.Ms)
+	if k.Mark != nil {
+		c.Fixed(k.Mark.Signature[:])
+	}
 }
 
 // Fields implements canon.Value.
@@ -107,8 +120,10 @@ func (r *Reader) Next() (record Record, mediaBytes uint32, err error) {
 	kind, length, mediaBytes := prefix[0], int(binary.BigEndian.Uint16(prefix[1:])), binary.BigEndian.Uint32(prefix[3:])
 	switch {
 	case length > maxFieldsBytes:
-	case kind == r.chunk.kind():
+	case kind == 'C':
 		record = &r.chunk
+	case kind == 'M':
+		record = &Chunk{Mark: new(proof.Signed)}
 	case kind == (*Header).kind(nil) && mediaBytes == 0:
 		record = new(Header)
 	case kind == 'T', kind == 'S':

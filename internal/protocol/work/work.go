@@ -17,7 +17,7 @@ import (
 )
 
 // Protocol is the ALPN name.
-const Protocol = "tombola-work/3"
+const Protocol = "tombola-work/4"
 
 // Limits applies to both ends. A link lingers because results that a gateway has not yet read are earned, though their worker has gone.
 var Limits = transport.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20, Linger: 10 * time.Second}
@@ -52,7 +52,7 @@ const (
 	// KindHeartbeat has a Load for its head. A worker also sends one in answer to Welcome
 	// or KindPing, and when an idle link's credit has moved by a quarter of the capacity.
 	KindHeartbeat
-	KindProgress // The payload is its parts, in order.
+	KindProgress // The payload is its pieces, in order.
 	KindResult   // The payload is the rest of the output.
 	KindDecline
 	KindVerdict
@@ -198,6 +198,8 @@ type Assign struct {
 	Tasks         []Task
 	// Rate prices its tasks to their end, whatever the worker's becomes meanwhile.
 	Rate ticket.Rate
+	// InParts says that the worker will be asked to sign for each part of the segment.
+	InParts bool
 }
 
 // Basis is what the tasks' first prices rest on.
@@ -211,6 +213,10 @@ func (m *Assign) Fields(c *canon.Codec) {
 	canon.U8(c, &m.Jobs)
 	canon.List(c, &m.Tasks, proof.MaxRenditions)
 	canon.U32(c, &m.Rate)
+	if hasLast(c, m.InParts) {
+		c.Bool(&m.InParts)
+		c.Require(m.InParts)
+	}
 }
 
 // Chunk continues an attempt's source with whole frames. Frames and Ms are totals, as in a segment.Prefix.
@@ -218,6 +224,8 @@ func (m *Assign) Fields(c *canon.Codec) {
 type Chunk struct {
 	Attempt    TaskID
 	Frames, Ms uint32
+	// Parts, unless it is 0, is how many parts the source finishes so far. The new ones have their mark at the end of this chunk.
+	Parts uint8
 }
 
 // Fields implements canon.Value.
@@ -225,6 +233,7 @@ func (m *Chunk) Fields(c *canon.Codec) {
 	canon.U64(c, &m.Attempt)
 	canon.U32(c, &m.Frames)
 	canon.U32(c, &m.Ms)
+	partCount(c, &m.Parts)
 }
 
 // Trailer ends an attempt's source. A worker signs nothing until it has held Source against the header and the bytes.
@@ -233,6 +242,8 @@ type Trailer struct {
 	Source  proof.Source
 	// Repays has a second ticket for each task that has turned out dearer than its first. Of one that is cheaper, the ticket's end is void.
 	Repays []Repay
+	// Parts is how many the segment has in all, or 0 if no more are wanted.
+	Parts uint8
 }
 
 // Fields implements canon.Value.
@@ -240,6 +251,7 @@ func (m *Trailer) Fields(c *canon.Codec) {
 	canon.U64(c, &m.Attempt)
 	m.Source.Fields(c)
 	canon.List(c, &m.Repays, proof.MaxRenditions)
+	partCount(c, &m.Parts)
 }
 
 // A Repay makes up the difference between a task's ticket and its price. The receipt still names the first.
@@ -267,7 +279,8 @@ type Progress struct {
 	Load
 	Attempt TaskID
 	Ms      uint32
-	Parts   []Part
+	Pieces  []Piece
+	Parts   []PartReceipt
 }
 
 // Fields implements canon.Value.
@@ -275,26 +288,29 @@ func (m *Progress) Fields(c *canon.Codec) {
 	m.Load.Fields(c)
 	canon.U64(c, &m.Attempt)
 	canon.U32(c, &m.Ms)
-	canon.List(c, &m.Parts, proof.MaxRenditions)
+	canon.List(c, &m.Pieces, proof.MaxRenditions)
+	partReceipts(c, &m.Parts)
 }
 
-// A Part is the next bytes of one task's output.
-type Part struct {
+// A Piece is the next bytes of one task's output.
+type Piece struct {
 	Task  TaskID
 	Bytes uint32
 }
 
 // Fields implements canon.Value.
-func (m *Part) Fields(c *canon.Codec) {
+func (m *Piece) Fields(c *canon.Codec) {
 	canon.U64(c, &m.Task)
 	canon.U32(c, &m.Bytes)
 }
 
-// Result ends an output. Its receipt covers the task's parts and this frame's payload, and names the ticket that is in force.
+// Result ends an output. Its receipt covers the task's pieces and this frame's payload, and names the ticket that is in force.
 type Result struct {
 	Load
 	ID      TaskID
 	Receipt proof.Receipt
+	// Parts has the receipts that no Progress had. A result that is recalled has none.
+	Parts []PartReceipt
 }
 
 // Fields implements canon.Value.
@@ -302,6 +318,7 @@ func (m *Result) Fields(c *canon.Codec) {
 	m.Load.Fields(c)
 	canon.U64(c, &m.ID)
 	m.Receipt.Fields(c)
+	partReceipts(c, &m.Parts)
 }
 
 // A Cause says why a task has no output.

@@ -16,26 +16,29 @@ func blanks() []canon.Value {
 	return []canon.Value{
 		new(Hello), new(Welcome), new(Refusal), new(Assign), new(Cancel), new(Result), new(Decline), new(Load),
 		new(Chunk), new(Trailer), new(Progress), new(Verdict),
+		new(Assign), new(Chunk), new(Trailer), new(Progress), new(Result),
 	}
 }
 
 // samples has a message for each of blanks.
 func samples() []canon.Value {
 	receipt := proof.Receipt{Job: proof.Job{Channel: "news", Position: 3, Profile: proof.DefaultLadder()[0], Engine: "builtin"}, Output: proof.Hash{1}}
+	parts := []PartReceipt{{Task: 1, Output: proof.Hash{2}}}
 	pay := &Pay{ticket.Book{Prize: 9, Draw: 4}, ticket.Ticket{Slice: ticket.Slice{Offset: 1, Size: 2}}}
 	return []canon.Value{
 		&Hello{"ffmpeg", 6},
 		&Welcome{proof.Certificate{Role: proof.RoleRun, Name: "gateway-1"}},
 		&Refusal{"banned"},
-		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, 1280, 720, 4, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}, 100},
+		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, 1280, 720, 4, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}, 100, false},
 		&Cancel{7},
-		&Result{Load{1, 2}, 3, receipt},
+		&Result{Load{1, 2}, 3, receipt, nil},
 		&Decline{Load{4, 5}, 6, BadPay, "too cheap"},
 		&Load{8, 9},
-		&Chunk{1, 2, 3},
-		&Trailer{1, proof.Source{Channel: "news", Frames: 60, Time: 1, FrameRate: 30_000}, []Repay{{2, *pay}}},
-		&Progress{Load{1, 2}, 3, 4, []Part{{5, 6}}},
+		&Chunk{1, 2, 3, 0},
+		&Trailer{1, proof.Source{Channel: "news", Frames: 60, Time: 1, FrameRate: 30_000}, []Repay{{2, *pay}}, 0},
+		&Progress{Load{1, 2}, 3, 4, []Piece{{5, 6}}, nil},
 		&Verdict{Claim: receipt, Finding: receipt},
+		&Assign{InParts: true}, &Chunk{Parts: 1}, &Trailer{Parts: proof.MaxParts}, &Progress{Parts: parts}, &Result{Parts: parts},
 	}
 }
 
@@ -59,9 +62,10 @@ func TestLargestHeadsFit(t *testing.T) {
 		bundle[i] = Task{Profile: profile, Pay: new(Pay)}
 	}
 	for _, tasks := range [][]Task{bundle, {{Profile: profile, Claims: claims}}} {
-		require.Less(t, len(canon.Marshal(&Assign{proof.Header{Channel: name}, 1280, 720, 4, tasks, 100})), Limits.Head)
+		require.Less(t, len(canon.Marshal(&Assign{proof.Header{Channel: name}, 1280, 720, 4, tasks, 100, true})), Limits.Head)
 	}
 	require.Less(t, len(canon.Marshal(&Trailer{Source: proof.Source{Channel: name}, Repays: make([]Repay, proof.MaxRenditions)})), Limits.Head)
+	require.Less(t, len(canon.Marshal(&Progress{Pieces: make([]Piece, proof.MaxRenditions), Parts: make([]PartReceipt, proof.MaxRenditions*proof.MaxParts)})), Limits.Head)
 }
 
 func TestCostsFollowPixelsAndAreBounded(t *testing.T) {

@@ -50,6 +50,8 @@ type Rendition struct {
 	// Ctx ends when the output is no longer wanted. Done may then be left out.
 	Ctx     context.Context
 	Profile proof.Profile
+	// InParts says that each of its parts is waited for, and not only its end. It changes no byte.
+	InParts bool
 	// Done takes an error, which may come before Close, or an output that is whole and has passed Check.
 	// It is called at most once. A worker signs what it is given.
 	Done func(output []byte, err error)

@@ -141,15 +141,15 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 			profiles[i] = outputs[i].Profile
 		}
 		stages := e.recipe.stages(profiles)
-		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
+		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), lookEvery(outputs[0].InParts), e.wake), make([]track, len(outputs))
 		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace}
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
 	}
-	if nominal := source.header.NominalMs; !e.ended && source.whole != nil {
+	if !e.ended && source.whole != nil {
 		e.ffmpeg.turns.Whole(&e.turn, source.prefix.Ms-e.finishedMs)
 	} else if source.prefix.Ms > e.newest.ms {
-		e.ffmpeg.turns.Chunk(&e.turn, nominal-min(source.prefix.Ms, nominal))
+		e.ffmpeg.turns.Chunk(&e.turn, turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, outputs[0].InParts))
 	}
 	if err := e.feed(p, source); err != nil {
 		return 0, false, err

@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
@@ -18,6 +20,20 @@ func (o *Outline) ExpectMark(mark *proof.Mark) (*validate.Expectation, error) {
 	// The scanner goes on writing to its own.
 	e.Info.Video.Units, e.Info.Audio.Units = slices.Clone(e.Info.Video.Units), slices.Clone(e.Info.Audio.Units)
 	return e, nil
+}
+
+// ExpectEvidence is Expect for the source that was kept of a disputed job, with its encoded statement.
+// The part is nil if the job is for a whole segment.
+func ExpectEvidence(network *identity.Network, job *proof.Job, statement, data []byte) (*validate.Expectation, *validate.Part, error) {
+	src, part, ok := proof.ParseInput(network.Key, job, statement)
+	if !ok {
+		return nil, nil, errors.New("its statement is not the one that the job names")
+	}
+	source, err := Expect(network.Engine, src, data)
+	if err != nil || part == nil {
+		return source, nil, err
+	}
+	return source, &validate.Part{Part: *part, Expect: source}, nil
 }
 
 // RunToMark makes one rendition's part, beside any others, from a source that stops at the part's mark and never ends.

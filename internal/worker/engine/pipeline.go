@@ -18,6 +18,8 @@ type pipeline struct {
 	wake   func()
 	input  chan struct{}
 	exited chan struct{}
+	// look is the longest time between two reads of its outputs.
+	look time.Duration
 
 	mu      sync.Mutex
 	pending [][]byte
@@ -36,8 +38,8 @@ type pipeline struct {
 }
 
 // run starts a process for each stage. It calls wake soon after input has been read or frames have come out, and when all have exited.
-func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
-	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
+func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, look time.Duration, wake func()) *pipeline {
+	p := &pipeline{look: look, wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
 	ctx, p.kill = context.WithCancelCause(ctx)
 	go func() {
 		ctx, cancel := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
@@ -166,8 +168,8 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
-	for every, running := usualLook, true; running; {
-		running, every = await(every, finished), usualLook
+	for every, running := p.look, true; running; {
+		running, every = await(every, finished), p.look
 		news := false
 		for _, s := range streams {
 			frames, bytes, err := s.read(buffer[:])

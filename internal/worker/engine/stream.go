@@ -18,6 +18,13 @@ const (
 	floodBytes                          = 64 << 10
 )
 
+func lookEvery(inParts bool) time.Duration {
+	if inParts {
+		return hurriedLook
+	}
+	return usualLook
+}
+
 // await reports true at the clock's next multiple of every, so that one wake-up serves all segments, or false once a process is done.
 func await(every time.Duration, done <-chan struct{}) bool {
 	now := time.Now()

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 const (
@@ -54,7 +56,17 @@ func New(cores float64) *Queue {
 	return q
 }
 
-// Chunk says that a job has been given more, and that leftMs of its source are still to come.
+// LeftMs returns how much of a source is still to come before output is waited for: that of its end or,
+// if it is made in parts, that of its oldest unfinished part.
+func LeftMs(nominalMs, givenMs, finishedMs uint32, inParts bool) uint32 {
+	dueMs := nominalMs
+	if inParts {
+		dueMs = min(dueMs, validate.PartEndMs(validate.PartAt(finishedMs)))
+	}
+	return dueMs - min(givenMs, dueMs)
+}
+
+// Chunk says that a job has been given more, and what its LeftMs is now.
 func (q *Queue) Chunk(j *Job, leftMs uint32) {
 	q.add(j, time.Duration(leftMs)*time.Millisecond, false)
 }

@@ -1,0 +1,100 @@
+package scheduler
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A job's one coin covers its parts too. A part that differs is disputed on the docket, and not over a referee's link,
+// so its worker is judged whether or not it ever signs for the segment, and whether or not the segment ends.
+
+// jobParts is what a job knows of its parts.
+type jobParts struct {
+	// partMakers holds every task that has delivered one, whatever has become of the task since.
+	partMakers []*task
+	// passedParts holds those that were handed over.
+	passedParts []*Output
+}
+
+// taskParts is what a task knows of its parts.
+type taskParts struct {
+	parts []*Output
+	// accusedPart is the one that the docket has. One is enough to convict.
+	accusedPart *Output
+}
+
+func sameBytes(a, b *Output) bool { return a.Receipt.Output == b.Receipt.Output }
+
+// comparePart sets a new part beside the others of its job. After any difference, only a referee's output counts.
+func (c *checker) comparePart(j *job, out *Output) {
+	index := int(out.Part.Index)
+	// Workers on another engine made another job.
+	makers := slices.DeleteFunc(slices.Clone(j.partMakers), func(t *task) bool {
+		return len(t.parts) <= index || t.parts[index].Receipt.Job != out.Receipt.Job
+	})
+	if !slices.ContainsFunc(makers, func(t *task) bool { return t.parts[index].Malformed || !sameBytes(t.parts[index], out) }) {
+		return
+	}
+	j.markDisputed()
+	c.dispatcher.enqueue(j.seg)
+	for _, t := range makers {
+		own, rival, refereed := t.parts[index], proof.Key{}, false
+		for _, o := range makers {
+			if !sameBytes(o.parts[index], own) {
+				rival = o.worker.Key
+			} else if o.worker.Referee {
+				refereed = true
+			}
+		}
+		if refereed {
+			t.clearPart(own)
+		} else {
+			c.accusePart(t, own, rival)
+		}
+	}
+}
+
+func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {
+	if t.accusedPart == nil && !t.worker.Banned {
+		t.accusedPart = part
+		t.seg.Docket.Accuse(part, rival, t.beside())
+		c.recheck(t.worker.Key)
+	}
+}
+
+func (t *task) clearPart(part *Output) {
+	if t.accusedPart == part {
+		t.accusedPart = nil
+		t.seg.Docket.Rule(part, true)
+	}
+}
+
+// passedPart returns a copy of a job's next part that needs no more checking, or nil. Its maker's earlier parts
+// are the ones that were handed over, so two outputs are never spliced.
+func (c *checker) passedPart(j *job, index int) *Output {
+	for _, t := range j.partMakers {
+		if len(t.parts) <= index || t.worker.Banned || !slices.EqualFunc(t.parts[:index], j.passedParts, sameBytes) {
+			continue
+		}
+		if out := t.parts[index]; !out.Malformed && !out.Missing && c.trustsPart(t, index) {
+			return out
+		}
+	}
+	return nil
+}
+
+func (c *checker) trustsPart(t *task, index int) bool {
+	j, out := t.job, t.parts[index]
+	switch {
+	case t.worker.Referee:
+		return true
+	case j.disputed || j.seg.Docket.Failed(out.Receipt.Output):
+		return false
+	case t.unsampled && !j.check && !c.suspects(t.worker):
+		return true
+	}
+	return !j.spot && slices.ContainsFunc(j.partMakers, func(o *task) bool {
+		return len(o.parts) > index && sameBytes(o.parts[index], out) && !o.worker.Banned && o.worker.Operator != t.worker.Operator
+	})
+}
