@@ -90,6 +90,8 @@ ingest:
   host: ""
   # Bounds the process, and so its encoders. 0 means an eighth of the memory of the machine, or of its cgroup.
   memory_mb: 0
+  # How long it keeps its encoders after a new process has taken over its ports.
+  drain_limit: 12h
 
 recorder:
   network: network.json

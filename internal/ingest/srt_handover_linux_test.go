@@ -19,11 +19,11 @@ func TestSRTCallersStayWithTheListenerThatHandsOverItsPort(t *testing.T) {
 	for listen, dial := range map[string]string{"127.0.0.1": "127.0.0.1", "0.0.0.0": "127.0.0.2", "": "127.0.0.3"} {
 		t.Run("listening on "+listen, func(t *testing.T) {
 			t.Parallel()
-			port := "0"
+			port, state := "0", ""
 			var pipelines []*pipeline
 			var encoders []*exec.Cmd
 			for finish := func(bool) {}; len(pipelines) < 3; {
-				listener, err := srt.Listen(net.JoinHostPort(listen, port))
+				listener, err := srt.ListenAfter(net.JoinHostPort(listen, port), state)
 				require.NoError(t, err)
 				finish(true)
 				_, port, _ = net.SplitHostPort(listener.Addr().String())
@@ -34,12 +34,12 @@ func TestSRTCallersStayWithTheListenerThatHandsOverItsPort(t *testing.T) {
 				pipelines, encoders = append(pipelines, p), append(encoders, encoder)
 				await(t, "the broadcast", func() bool { p.mu.Lock(); defer p.mu.Unlock(); return p.current.Number > 0 })
 
-				finish, err = listener.PrepareHandOver()
+				_, finish, err = listener.PrepareHandOver()
 				require.NoError(t, err)
 				finish(false)
 				_, err = srt.Listen(net.JoinHostPort(listen, port))
 				require.ErrorContains(t, err, "in use", "only a successor may bind the port")
-				finish, err = listener.PrepareHandOver()
+				state, finish, err = listener.PrepareHandOver()
 				require.NoError(t, err)
 				if len(pipelines) == 3 {
 					finish(true) // Its successor has died at once.

@@ -36,9 +36,9 @@ func (n *node) takePorts(ctx context.Context, bound *ports.Ports) error {
 			return fmt.Errorf("the ports stay with the running process, because of this one: %w", errors.Join(n.reach.health(), ctx.Err()))
 		}
 	}
-	return n.sockets.Take(func() error {
+	return n.sockets.Take(func(state string) error {
 		defer n.probe.Ready() // Before the ops port is this process's, so that a balancer sees no failed check.
-		return bound.ListenSRT()
+		return bound.ListenSRT(state)
 	})
 }
 

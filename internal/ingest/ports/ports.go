@@ -37,7 +37,7 @@ func Listen(c Config) (*Ports, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := p.ListenSRT(); err != nil {
+	if err := p.ListenSRT(""); err != nil {
 		p.Close()
 		return nil, err
 	}
@@ -74,10 +74,10 @@ func (p *Ports) listenTCP(listen func(address string) (net.Listener, error)) err
 	return nil
 }
 
-// ListenSRT binds the port for SRT, if there is one.
-func (p *Ports) ListenSRT() (err error) {
+// ListenSRT binds the port for SRT, if there is one. The state is from a predecessor, or is empty.
+func (p *Ports) ListenSRT(state string) (err error) {
 	if c := &p.config; c.SRT != "" {
-		if p.srt, err = srt.Listen(c.SRT); err != nil {
+		if p.srt, err = srt.ListenAfter(c.SRT, state); err != nil {
 			return fmt.Errorf("%s.srt: %w", c.Section, err)
 		}
 	}
@@ -85,9 +85,9 @@ func (p *Ports) ListenSRT() (err error) {
 }
 
 // PrepareHandOver is a handover.Prepare.
-func (p *Ports) PrepareHandOver() (finish func(taken bool), err error) {
+func (p *Ports) PrepareHandOver() (state string, finish func(taken bool), err error) {
 	if p.srt == nil {
-		return func(bool) {}, nil
+		return "", func(bool) {}, nil
 	}
 	return p.srt.PrepareHandOver()
 }

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"reflect"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -18,13 +18,15 @@ import (
 // and which the kernel prefers to the successor's. gosrt reads only its own socket, so that is connected to a relay, which
 // passes their packets on. Its replies go straight to the callers, as before. See journal/decisions/ingest/port-hand-over.md.
 
-// concludeWithin lets a caller that has had its cookie come back with it. A successor would reject that cookie.
-const concludeWithin = 500 * time.Millisecond
+// shareFor lets a predecessor pin the last callers whose handshakes reached it.
+const shareFor = time.Second
 
 // routes has the callers that are connected, or are being admitted.
 type routes struct {
 	mu  sync.Mutex
 	all map[*route]struct{}
+	// relay is set from the start of a hand-over.
+	relay *relayConn
 }
 
 // A route is the way by which one caller's packets come. The lock of routes guards it.
@@ -40,6 +42,9 @@ func (rs *routes) add(request gosrt.ConnRequest, local net.Addr) *route {
 	defer rs.mu.Unlock()
 	r := &route{socketID: request.SocketId(), local: local, remote: request.RemoteAddr()}
 	rs.all[r] = struct{}{}
+	if rs.relay != nil {
+		_ = r.pin(rs.relay) // Then it times out, and dials the successor.
+	}
 	return r
 }
 
@@ -54,35 +59,57 @@ func (rs *routes) remove(r *route) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	delete(rs.all, r)
-	_ = r.unpin()
+	r.unpin()
 }
 
-func (rs *routes) each(do func(*route) error) (err error) {
+func (rs *routes) pinAll(relay *relayConn) (err error) {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	rs.relay = relay
+	for r := range rs.all {
+		err = errors.Join(err, r.pin(relay))
+	}
+	return err
+}
+
+func (rs *routes) unpinAll() {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	for r := range rs.all {
-		err = errors.Join(err, do(r))
+		r.unpin()
 	}
-	return err
+	if rs.relay != nil {
+		rs.relay.Close()
+		rs.relay = nil
+	}
 }
 
-func (r *route) pin() (err error) {
+func (r *route) pin(relay *relayConn) (err error) {
 	dialer := net.Dialer{LocalAddr: r.local, Control: func(_, _ string, socket syscall.RawConn) error {
 		return errors.Join(sharePort(socket, true), widenSocket(socket))
 	}}
-	r.pinned, err = dialer.Dial("udp", r.remote.String())
-	return err
-}
-
-func (r *route) unpin() (err error) {
-	if r.pinned != nil {
-		err, r.pinned = r.pinned.Close(), nil
+	if r.pinned, err = dialer.Dial("udp", r.remote.String()); err == nil {
+		go relay.forward(r.pinned, r.socketID)
 	}
 	return err
 }
 
+func (r *route) unpin() {
+	if r.pinned != nil {
+		r.pinned.Close()
+		r.pinned = nil
+	}
+}
+
+// A relayConn leads to gosrt's socket, once open is closed.
+type relayConn struct {
+	net.Conn
+	open <-chan struct{}
+}
+
 // forward passes a caller's packets on until it is unpinned. It drops any for another caller, since gosrt no longer sees who sent them.
-func forward(pinned, relay net.Conn, socketID uint32) {
+func (relay *relayConn) forward(pinned net.Conn, socketID uint32) {
+	<-relay.open
 	for packet := make([]byte, gosrt.MAX_MSS_SIZE); ; {
 		n, err := pinned.Read(packet)
 		if errors.Is(err, net.ErrClosed) {
@@ -102,48 +129,53 @@ func sharePort(socket syscall.RawConn, shared bool) error {
 	return setOption(socket, syscall.SO_REUSEADDR, 0)
 }
 
-// PrepareHandOver is a handover.Prepare. Packets wait in the kernel until finish is called, and new callers ask again.
-func (l *Listener) PrepareHandOver() (finish func(taken bool), err error) {
+// PrepareHandOver is a handover.Prepare. Its callers' packets wait in the kernel until finish is called.
+// The state lets the successor conclude a handshake that began here.
+func (l *Listener) PrepareHandOver() (state string, finish func(taken bool), err error) {
 	relay, err := net.Dial("udp", l.Addr().String())
 	if err != nil {
-		return nil, fmt.Errorf("SRT's relay: %w", err)
+		return "", nil, fmt.Errorf("SRT's relay: %w", err)
 	}
-	if err = ignoreNewCallers(l.socket(), true); err == nil {
-		time.Sleep(concludeWithin)
-		err = errors.Join(sharePort(l.socket(), true), l.routes.each((*route).pin))
+	if l.stopSharing != nil {
+		l.stopSharing.Stop()
 	}
-	if err != nil {
-		return nil, fmt.Errorf("SRT's port: %w", errors.Join(err, l.keepPort(relay)))
+	open := make(chan struct{})
+	if err := errors.Join(sharePort(l.socket(), true), l.routes.pinAll(&relayConn{relay, open})); err != nil {
+		close(open)
+		return "", nil, fmt.Errorf("SRT's port: %w", errors.Join(err, l.keepPort()))
 	}
-	return func(taken bool) {
-		finish := l.keepPort
+	first, second := l.cookieSecrets()
+	return *first + " " + *second, func(taken bool) {
+		defer close(open)
 		if taken {
-			finish = l.leavePort
+			err = l.leavePort(relay)
+		} else {
+			err = l.keepPort()
 		}
-		if err := finish(relay); err != nil {
+		if err != nil {
 			slog.Error("SRT callers may be lost in the hand-over", "error", err)
 		}
 	}, nil
 }
 
-func (l *Listener) keepPort(relay net.Conn) error {
-	return errors.Join(relay.Close(), l.routes.each((*route).unpin), sharePort(l.socket(), false), ignoreNewCallers(l.socket(), false))
+func (l *Listener) keepPort() error {
+	l.routes.unpinAll()
+	return sharePort(l.socket(), false)
 }
 
+// leavePort has gosrt's socket receive from the relay alone. It can still send to anyone.
 func (l *Listener) leavePort(relay net.Conn) error {
-	l.relay.Store(&relay)
 	l.log.onNextPacket.Store(new(l.acceptRelayed))
-	return errors.Join(connectTo(l.socket(), relay), l.routes.each(func(r *route) error {
-		if r.pinned != nil {
-			go forward(r.pinned, relay, r.socketID)
-		}
-		return nil
-	}))
+	to := relay.LocalAddr().(*net.UDPAddr)
+	var address syscall.Sockaddr = &syscall.SockaddrInet6{Port: to.Port, Addr: [16]byte(to.IP.To16())}
+	if ip := to.IP.To4(); ip != nil {
+		address = &syscall.SockaddrInet4{Port: to.Port, Addr: [4]byte(ip)}
+	}
+	return control(l.socket(), func(fd int) error { return syscall.Connect(fd, address) })
 }
 
-// acceptRelayed turns off gosrt's check of each packet's sender, which the pinned sockets now make. gosrt has no way to change its settings later.
-// With the check off from the start, a stranger who guessed a socket id could end a broadcast.
-func (l *Listener) acceptRelayed() {
-	settings := reflect.ValueOf(l.Listener).Elem().FieldByName("config")
-	(*gosrt.Config)(settings.Addr().UnsafePointer()).AllowPeerIpChange = true
+// succeed takes the state of the listener that has just given this one the port.
+func (l *Listener) succeed(state string) {
+	first, second := l.cookieSecrets()
+	*first, *second, _ = strings.Cut(state, " ")
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -53,12 +52,15 @@ type Listener struct {
 	log      *eavesdropper
 	relapses relapses
 	routes   routes
-	// relay is set once a successor has the port.
-	relay atomic.Pointer[net.Conn]
+	// stopSharing is set if it had a predecessor.
+	stopSharing *time.Timer
 }
 
 // Listen binds a UDP address.
-func Listen(address string) (*Listener, error) {
+func Listen(address string) (*Listener, error) { return ListenAfter(address, "") }
+
+// ListenAfter is Listen, with the state that a predecessor's PrepareHandOver returned, if any.
+func ListenAfter(address, state string) (*Listener, error) {
 	g := &eavesdropper{Logger: gosrt.NewLogger(nil), rejections: make(chan rejected, 16)}
 	config := gosrt.DefaultConfig()
 	config.Logger = g
@@ -73,6 +75,11 @@ func Listen(address string) (*Listener, error) {
 	}
 	l := &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}, routes: routes{all: map[*route]struct{}{}}}
 	// gosrt binds as one that shares the port, which a predecessor's callers need. A second process must not, or it would take every packet.
+	if state != "" {
+		l.succeed(state)
+		l.stopSharing = time.AfterFunc(shareFor, func() { _ = sharePort(l.socket(), false) }) // It fails only once closed.
+		return l, nil
+	}
 	if err := sharePort(l.socket(), false); err != nil {
 		l.Close()
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
@@ -83,9 +90,7 @@ func Listen(address string) (*Listener, error) {
 // Close drops the callers and frees the port.
 func (l *Listener) Close() {
 	l.Listener.Close()
-	if relay := l.relay.Load(); relay != nil {
-		(*relay).Close()
-	}
+	l.routes.unpinAll()
 }
 
 func (l *Listener) socket() syscall.RawConn { return l.log.replies.socket }

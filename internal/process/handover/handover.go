@@ -4,7 +4,7 @@
 //
 //	old: the sockets, and that of the name
 //	new: ready      (it can serve now)
-//	old: prepared   (the new one may bind what cannot be passed)
+//	old: prepared   (the new one may bind what cannot be passed; some state for that follows the word)
 //	new: taken      (it accepts from now on, and the old one stops)
 //
 // If the new one fails at any step before the last, the old one goes on as before. See journal/decisions/ingest/port-hand-over.md.
@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	ready, prepared, taken = "ready", "prepared", "taken"
+	ready, prepared, taken = "ready", "prepared:", "taken"
 	// answerWithin bounds each step but the successor's start.
 	answerWithin = 5 * time.Second
 	// nameSocket stands in for an address, for the socket of the name.
@@ -92,16 +92,17 @@ func (p *Ports) Listen(address string) (_ net.Listener, err error) {
 }
 
 // Take begins to accept connections, in place of any predecessor. bindRest binds the ports that cannot be passed, once that has made room.
-func (p *Ports) Take(bindRest func() error) error {
+func (p *Ports) Take(bindRest func(state string) error) error {
 	if p.predecessor == nil {
-		return bindRest()
+		return bindRest("")
 	}
 	defer p.predecessor.Close()
 	_ = p.predecessor.SetDeadline(time.Now().Add(answerWithin))
-	if err := exchange(p.predecessor, ready, prepared); err != nil {
+	state, err := exchange(p.predecessor, ready, prepared)
+	if err != nil {
 		return refusedBy(err)
 	}
-	if err := bindRest(); err != nil {
+	if err := bindRest(state); err != nil {
 		return err
 	}
 	if err := say(p.predecessor, taken); err != nil {
@@ -112,8 +113,8 @@ func (p *Ports) Take(bindRest func() error) error {
 	return nil
 }
 
-// A Prepare makes room for a successor's bindRest. The function that it returns is told whether the successor has taken over.
-type Prepare func() (finish func(taken bool), err error)
+// A Prepare makes room for a successor's bindRest, which is given the state. finish is told whether the successor has taken over.
+type Prepare func() (state string, finish func(taken bool), err error)
 
 // AwaitSuccessor reports whether one has taken the ports before ctx ended.
 func (p *Ports) AwaitSuccessor(ctx context.Context, prepare Prepare) bool {
@@ -144,16 +145,16 @@ func (p *Ports) give(ctx context.Context, successor *net.UnixConn, prepare Prepa
 	if err := sendSockets(successor, p.sockets); err != nil {
 		return err
 	}
-	if err := expect(successor, ready); err != nil {
+	if _, err := expect(successor, ready); err != nil {
 		return err
 	}
-	finish, err := prepare()
+	state, finish, err := prepare()
 	if err != nil {
 		return err
 	}
 	// After this, the successor's word either can still be read or fails to be sent. So both agree on the outcome.
 	defer time.AfterFunc(answerWithin, func() { _ = successor.CloseRead() }).Stop()
-	err = exchange(successor, prepared, taken)
+	_, err = exchange(successor, prepared+state, taken)
 	finish(err == nil)
 	return err
 }

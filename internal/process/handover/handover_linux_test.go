@@ -38,8 +38,8 @@ func open(t *testing.T, name string, number byte) *process {
 }
 
 func (p *process) serve(t *testing.T) *process {
-	require.NoError(t, p.Take(func() error { return nil }))
-	go p.AwaitSuccessor(t.Context(), func() (func(bool), error) { return func(taken bool) { p.finished <- taken }, nil })
+	require.NoError(t, p.Take(func(string) error { return nil }))
+	go p.AwaitSuccessor(t.Context(), func() (string, func(bool), error) { return "", func(taken bool) { p.finished <- taken }, nil })
 	return p
 }
 
@@ -91,7 +91,7 @@ func TestASuccessorThatFailsChangesNothing(t *testing.T) {
 
 	open(t, name, 2).Close()
 	unbound, inUse := open(t, name, 3), errors.New("in use")
-	require.ErrorIs(t, unbound.Take(func() error { return inUse }), inUse)
+	require.ErrorIs(t, unbound.Take(func(string) error { return inUse }), inUse)
 	require.False(t, <-first.finished)
 	require.EqualValues(t, 1, answerer(t, first.address))
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -19,18 +20,23 @@ func say(conn net.Conn, word string) error {
 	return err
 }
 
-func expect(conn net.Conn, word string) error {
-	message := make([]byte, 64)
+// expect returns what follows the word.
+func expect(conn net.Conn, word string) (string, error) {
+	message := make([]byte, 4<<10)
 	n, err := conn.Read(message)
-	if err == nil && string(message[:n]) != word {
-		return fmt.Errorf("it said %q in place of %q", message[:n], word)
+	if err != nil {
+		return "", err
 	}
-	return err
+	rest, found := strings.CutPrefix(string(message[:n]), word)
+	if !found {
+		return "", fmt.Errorf("it did not say %q", word)
+	}
+	return rest, nil
 }
 
-func exchange(conn net.Conn, word, answer string) error {
+func exchange(conn net.Conn, word, answer string) (string, error) {
 	if err := say(conn, word); err != nil {
-		return err
+		return "", err
 	}
 	return expect(conn, answer)
 }
