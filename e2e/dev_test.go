@@ -98,7 +98,7 @@ func TestDevPlaysPaysResumesAndLeavesNoProcess(t *testing.T) {
 		require.Equal(t, "127.0.0.1", base.Hostname())
 		require.NoError(t, syscall.Kill(node.PID, 0))
 	}
-	require.Equal(t, map[string]int{"ledger": 3, "gateway": 3, "ingest": 2, "referee": 1, "worker": 4}, roles)
+	require.Equal(t, map[string]int{"ledger": 3, "gateway": 3, "ingest": 2, "recorder": 2, "referee": 1, "worker": 4}, roles)
 	tombola(t, "dev", "--dir", dir).fails(1, "already running")
 	tombola(t, "verify", d.playlist(1), "--dir", dir, "--segments", "2").ok()
 	tombola(t, "channel", "create", "mine", "--dir", dir).ok()

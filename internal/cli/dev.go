@@ -16,8 +16,8 @@ type devCommand struct {
 }
 
 func (c devCommand) Run(ctx context.Context, w io.Writer) error {
-	if c.Port > 65500 {
-		return misuse("--port is %d; it must be at most 65500", c.Port)
+	if c.Port > 65400 {
+		return misuse("--port is %d; it must be at most 65400", c.Port)
 	}
 	return devnet.Run(ctx, devnet.Options{
 		Dir: c.Dir, Engine: c.Engine, FirstPort: int(c.Port), Demo: !c.NoDemo,

@@ -95,7 +95,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := cluster.Start(starting, c.Gateways...); err != nil {
 		return err
 	}
-	if err := cluster.Start(starting, slices.Concat(c.Ingests, c.Referees, c.Workers)...); err != nil {
+	if err := cluster.Start(starting, slices.Concat(c.Ingests, c.Recorders, c.Referees, c.Workers)...); err != nil {
 		return err
 	}
 	if o.Demo {
@@ -123,7 +123,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	return nil
 }
 
-// ownAddresses returns where the console and the API listen. With --port they follow the nodes, and otherwise any free port will do.
+// ownAddresses returns where the console and the API listen. With --port they follow the workers, and otherwise any free port will do.
 func ownAddresses(c *cluster.Cluster, o Options) (console, api string) {
 	const host = "127.0.0.1:"
 	if o.FirstPort == 0 {
@@ -193,10 +193,17 @@ func spec(o Options) cluster.Spec {
 	// The workers share this machine's cores.
 	const workers = 4
 	cores := (runtime.GOMAXPROCS(0) + workers - 1) / workers
+	// With --port, the console and the API are at 26 and 27 after it. Ingest processes and recorders follow those.
+	next := o.FirstPort + 28
+	placeLast := func(n *cluster.Node) {
+		if o.FirstPort != 0 && (n.Role == cluster.Ingest || n.Role == cluster.Recorder) {
+			n.Port, next = next, next+n.Role.Ports()
+		}
+	}
 	return cluster.Spec{
-		Ledgers: 3, Gateways: 3, Ingests: 2, Referees: 1, Workers: workers,
+		Ledgers: 3, Gateways: 3, Ingests: 2, Recorders: 2, Referees: 1, Workers: workers,
 		Engine: cmp.Or(o.Engine, installed), Rules: rules,
-		Host: "127.0.0.1", FirstPort: o.FirstPort,
+		Host: "127.0.0.1", FirstPort: o.FirstPort, Customize: placeLast,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}},
 	}
 }

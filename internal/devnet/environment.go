@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	nodeSetting = regexp.MustCompile(`^TOMBOLA_(LEDGER|GATEWAY|INGEST|WORKER)_`)
+	nodeSetting = regexp.MustCompile(`^TOMBOLA_(LEDGER|GATEWAY|INGEST|RECORDER|WORKER)_`)
 	// layoutSetting matches those that would send all nodes to one port, key or disk.
 	layoutSetting = regexp.MustCompile(`^TOMBOLA_[A-Z]+_(NETWORK|KEY|NETWORK_KEY|DIR|ARCHIVE|CHANGE_LOG|LISTEN|HTTPS?|RTMPS?|SRT|LINK|ADVERTISE_LINK|URL)$`)
 )

@@ -17,7 +17,7 @@ func leaveOutRevoked(ctx context.Context, c *cluster.Cluster) error {
 	}
 	for _, h := range state.Revoked {
 		revoked := func(n *cluster.Node) bool { return string(n.Role) == h.Role && n.Name == h.Name }
-		c.Ingests = slices.DeleteFunc(c.Ingests, revoked)
+		c.Ingests, c.Recorders = slices.DeleteFunc(c.Ingests, revoked), slices.DeleteFunc(c.Recorders, revoked)
 		c.Gateways, c.Referees = slices.DeleteFunc(c.Gateways, revoked), slices.DeleteFunc(c.Referees, revoked)
 	}
 	if len(c.Gateways) == 0 {

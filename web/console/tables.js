@@ -265,6 +265,19 @@ export const tables = {
       only((r) => !r.problem, number("Encoders", "encoders")),
     ],
   },
+  recorders: {
+    title: "Recorders",
+    search: "recorder or address",
+    columns: [
+      name("Recorder"),
+      health,
+      { title: "Address", cell: (r) => r.address },
+      { title: "Store", cell: (r) => (r.store === "folder" ? "a folder, only as safe as its disk" : "S3") },
+      number("Channels", "channels"),
+      { ...number("Behind", "behind_seconds"), cell: (r) => duration(r.behind_seconds) },
+      { ...number("On its disk", "spooled_bytes"), cell: (r) => size(r.spooled_bytes) },
+    ],
+  },
   ledger: {
     title: "Ledger",
     search: "node or address",

@@ -120,6 +120,20 @@ var tables = map[string]table{
 			"gaps":       by(func(r status.Gateway) uint64 { return r.LastMinute.Gaps }),
 		},
 	},
+	"recorders": list[status.Recorder]{
+		rows: func(s *status.Summary) []status.Recorder { return s.Recorders },
+		names: names[status.Recorder]{
+			"name":    func(r status.Recorder) string { return r.Name },
+			"address": func(r status.Recorder) string { return r.Address },
+		},
+		troubled: func(r status.Recorder) bool { return r.Problem != "" },
+		columns: columns[status.Recorder]{
+			"name":           by(func(r status.Recorder) string { return r.Name }),
+			"channels":       by(func(r status.Recorder) uint32 { return r.Channels }),
+			"behind_seconds": by(func(r status.Recorder) uint64 { return r.BehindSeconds }),
+			"spooled_bytes":  by(func(r status.Recorder) uint64 { return r.SpooledBytes }),
+		},
+	},
 	"ingest": list[status.Ingest]{
 		rows: func(s *status.Summary) []status.Ingest { return s.Ingests },
 		names: names[status.Ingest]{

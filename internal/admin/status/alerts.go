@@ -49,6 +49,7 @@ func (s *Summary) diagnose(ledger error) {
 		s.diagnoseReleases()
 		s.diagnoseGateways()
 		s.diagnoseIngests()
+		s.diagnoseRecorders()
 		s.diagnoseFleet()
 		s.diagnoseEngines()
 		s.diagnoseAccounts()

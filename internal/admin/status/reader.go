@@ -68,6 +68,7 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	s.costs, s.Versions = r.costs, versionsOf(r.versions)
 	s.addReports(reports)
 	r.costs = s.costs
+	r.readRecorders(ctx, s)
 	s.diagnose(err)
 	return s, err
 }

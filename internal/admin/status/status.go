@@ -24,6 +24,7 @@ type Summary struct {
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
 	Gateways    []Gateway      `json:"gateways"`
 	Ingests     []Ingest       `json:"ingests"`
+	Recorders   []Recorder     `json:"recorders"`
 	Channels    []Channel      `json:"channels"`
 	Accounts    []Account      `json:"accounts"`
 	Operators   []Operator     `json:"operators"`
@@ -33,6 +34,8 @@ type Summary struct {
 	Versions    Versions       `json:"versions"`
 
 	withdrawalsHeld bool
+	// recordedChannels counts those that have been on air lately.
+	recordedChannels uint32
 	// frozen names the accounts and operators that are.
 	frozen  []string
 	roundMs uint64

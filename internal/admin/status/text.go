@@ -45,6 +45,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
 	s.writeIngests(w, rows)
+	s.writeRecorders(w, rows)
 	s.writeLedgers(w, rows)
 	s.writeReleases(w, rows)
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
