@@ -1,4 +1,4 @@
-# Example Prometheus rules. They expect the jobs tombola-ledger, tombola-gateway and tombola-referee.
+# Example Prometheus rules. They expect the jobs tombola-ledger, tombola-gateway, tombola-ingest and tombola-referee.
 groups:
   - name: tombola-viewers
     rules:
@@ -39,6 +39,15 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: TombolaIngestCutOff
+        expr: tombola_ingest_gateway_silence_seconds > 10
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} reaches no gateway that can serve, so its encoders' channels are off air."}
+      - alert: TombolaIngestNearlyFull
+        expr: tombola_ingest_budget_used_bytes > 0.3 * tombola_ingest_budget_bytes
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} lacks the memory to hold all of its segments through an outage. Raise ingest.memory_mb, or add an ingest process."}
       - alert: TombolaGroupWithoutLeader
         expr: max by (group) (tombola_replica_leading) == 0
         for: 15s

@@ -76,6 +76,8 @@ type Broadcast struct {
 	onAir, rivalled bool
 	// startRefused, if set, is why it never will, and dropped why its last segment did not.
 	startRefused, dropped error
+	// nonce, if not zero, is that of a start that failed, but may have taken effect. Under a new one, the connection would look like a replay.
+	nonce [16]byte
 	// gathered has the chunks so far of a first segment that must be whole to start it.
 	gathered *segmenter.Chunk
 	// A whole segment leaves when the last is done, or when it would be due in real time.

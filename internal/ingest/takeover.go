@@ -60,7 +60,7 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 		err = b.arrive(Start{Unread: unread, First: &c})
 	}
 	b.heldSince(now, c)
-	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart); {
+	switch notYet := b.mayStartLater(err); {
 	case err == nil:
 		return b.launch(c, now.At)
 	case errors.Is(err, errStandby):
@@ -82,6 +82,13 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 		b.stop(err)
 	}
 	return b.startRefused
+}
+
+// mayStartLater reports whether a later segment may begin the broadcast, after a first one has failed to.
+// An encoder that has been admitted is kept through an outage, since it may never connect again.
+func (b *Broadcast) mayStartLater(err error) bool {
+	outage := errors.Is(err, ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)
+	return errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart) || outage && b.request.Admitted
 }
 
 var errStaleStart = errors.New("a first segment lay unread while this process was paused or waited for the ledger, and so started no broadcast")
@@ -165,13 +172,18 @@ func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Br
 	}
 	start.Channel, start.Delegated = b.channel, true
 	began, unread := b.server.present(), start.Unread
-	rand.Read(start.Nonce[:])
+	if b.nonce == [16]byte{} {
+		rand.Read(b.nonce[:])
+	}
+	start.Nonce = b.nonce
 	err = Persist(ctx, func(ctx context.Context) (err error) {
 		start.Unread = unread + b.server.Unread(began)
 		started, err = b.server.Pipeline.Start(ctx, start)
 		return err
 	})
-	if errors.Is(err, playlist.ErrReplayed) {
+	if err == nil {
+		b.nonce = [16]byte{}
+	} else if errors.Is(err, playlist.ErrReplayed) {
 		err = fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
 	return started, err
