@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"net/url"
 	"os/exec"
 	"slices"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
@@ -115,6 +117,33 @@ func TestAnEncoderThatRedialsIsHeldAndOrdersDropIt(t *testing.T) {
 		}
 		assert.EqualValues(t, 2, n.awaitEncoders(c).Broadcast)
 	}
+}
+
+func TestTwoPublishersDoNotFlap(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2})
+	c := n.createChannel("sealed", "--ladder", "240p:240:400", "--publisher-only")
+	n.tombola("channel", "end", c.Name).ok() // An order from before they came is not meant for them.
+	_, first := n.listeningPublisher(c)
+	_, second := n.listeningPublisher(c)
+	replaced := sendTo(t, first)
+	n.awaitEncoders(c, "primary push on air")
+	onAir := sendTo(t, second)
+	eventually(t, "the first to be dropped", func() bool { return replaced.State() != nil })
+	redialled := sendTo(t, first)
+	assert.EqualValues(t, 2, n.awaitEncoders(c, "primary push on air", "primary push standby").Broadcast)
+	assert.Equal(t, http.StatusUnauthorized, post(n.Gateways[0].URL()+push.PathEncoders, c.StreamKey, nil, time.Minute), "the stream key alone reports nothing")
+
+	onAir.Signal(syscall.SIGSTOP)
+	eventually(t, "the standby to go on air", func() bool {
+		var shown manage.Channel
+		n.tombola("channel", "show", c.Name, "--json").into(&shown)
+		return shown.Broadcast == 3
+	})
+	onAir.Signal(syscall.SIGCONT)
+	n.awaitEncoders(c, "primary push on air", "primary push standby")
+	n.tombola("channel", "rotate-key", c.Name).ok()
+	eventually(t, "both to be dropped", func() bool { return onAir.State() != nil && redialled.State() != nil })
 }
 
 // timeListings watches a channel. The function that it returns stops that, and gives the longest wait for a playable segment.

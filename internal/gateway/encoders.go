@@ -9,7 +9,6 @@ import (
 
 // withIngestLink adds to the link port's handler the requests of ingest processes.
 func (g *gateway) withIngestLink(next http.Handler) http.Handler {
-	g.intake.ReportEncoders, g.Channels.AskEncoders = g.Playlists.ReportEncoders, g.Playlists.ReportEncoders
 	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake}
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
 		g.ingests.Note(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders})

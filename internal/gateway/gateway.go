@@ -126,6 +126,7 @@ func (g *gateway) join(ctx context.Context) error {
 	})
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
 	g.uploads = upload.New(g.intake, &g.Pipeline, g.id.Certificate.Name, peers.NewForwarder(g.Peers))
+	g.intake.ReportEncoders, g.Channels.AskEncoders = g.Playlists.ReportEncoders, g.Playlists.ReportEncoders
 	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
 	g.apply(first)

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -19,6 +20,8 @@ import (
 // ErrEndedByOrder stops the encoders of a channel that was ended or suspended.
 var ErrEndedByOrder = Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
 
+var errKeyRefused = fmt.Errorf("%w: the stream key has been replaced, or the channel is suspended", ErrUnauthorized)
+
 // A reporter runs for as long as it has encoders.
 type reporter struct {
 	mu       sync.Mutex
@@ -32,11 +35,13 @@ type reported struct {
 	// request is a copy that never changes.
 	request Request
 	id      uint64
+	// ends counts the channel's ends by order when the encoder came. A publisher learns that from its first status.
+	ends atomic.Pointer[uint64]
 
 	// The reporter's lock guards the rest.
-	sequence       uint64
-	silent, steady time.Duration
-	watch          standby.Watch
+	sequence                   uint64
+	silent, steady, unreported time.Duration
+	watch                      standby.Watch
 }
 
 // An activity is what a broadcast's input shows to other goroutines.
@@ -53,6 +58,9 @@ func (s *Server) startReports(b *Broadcast) *reported {
 		return nil
 	}
 	r, e := &s.reporter, &reported{broadcast: b, request: b.request, id: rand.Uint64() | 1}
+	if !s.Publisher {
+		e.ends.Store(&e.request.Ends)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.running {
@@ -82,32 +90,45 @@ func (s *Server) runReports() {
 	defer ticker.Stop()
 	for last := time.Now(); ; last = time.Now() {
 		<-ticker.C
-		reports, running := s.reporter.tick(time.Since(last) >= standby.Pause)
+		reports, running := s.reporter.tick(time.Since(last) >= standby.Pause, s.Publisher)
 		if !running {
 			return
 		}
 		if len(reports) > 0 {
 			// A frozen gateway must not hold up the next report, which goes through another.
-			go func() {
-				statuses, _ := s.report(context.Background(), reports...) // A standby notices the lack of answers.
-				s.reporter.deliver(statuses)
-			}()
+			go s.sendReports(reports)
+		}
+	}
+}
+
+func (s *Server) sendReports(reports []*pb.EncoderReport) {
+	statuses, err := s.report(context.Background(), reports...)
+	r := &s.reporter
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, status := range statuses {
+		for _, e := range r.encoders[status.Channel] {
+			e.observe(status)
+		}
+	}
+	// A publisher's reports carry its stream key. Any other failure shows as a lack of answers.
+	if s.Publisher && errors.Is(err, ErrUnauthorized) {
+		for _, e := range r.encoders[reports[0].Channel] {
+			if e.broadcast.standby.active.Load() {
+				e.broadcast.stop(errKeyRefused)
+			}
 		}
 	}
 }
 
 // tick returns the reports that are due. paused says that this process has not run since the last.
-func (r *reporter) tick(paused bool) (reports []*pb.EncoderReport, running bool) {
+func (r *reporter) tick(paused, publisher bool) (reports []*pb.EncoderReport, running bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, encoders := range r.encoders {
 		for _, e := range encoders {
 			e.measure(paused)
-			onAir := e.broadcast.Number() != 0
-			if onAir {
-				e.watch = standby.Watch{}
-			}
-			if onAir || e.broadcast.standby.active.Load() {
+			if e.due(publisher) {
 				reports = append(reports, e.report())
 			}
 		}
@@ -125,26 +146,33 @@ func (e *reported) measure(paused bool) {
 		e.silent += standby.ReportEvery
 	}
 	e.steady += standby.ReportEvery
+	e.unreported += standby.ReportEvery
 	if paused || e.silent > standby.Pause {
 		e.steady = 0
 	}
-}
-
-func (e *reported) report() *pb.EncoderReport {
-	e.sequence++
-	return &pb.EncoderReport{
-		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.broadcast.Number(), SilentMs: uint32(e.silent.Milliseconds()),
-		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote,
+	if e.broadcast.Number() != 0 {
+		e.watch = standby.Watch{}
 	}
 }
 
-func (r *reporter) deliver(statuses []*pb.AirStatus) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, status := range statuses {
-		for _, e := range r.encoders[status.Channel] {
-			e.observe(status)
-		}
+func (e *reported) due(publisher bool) bool {
+	if e.broadcast.Number() == 0 {
+		return e.broadcast.standby.active.Load()
+	}
+	return !publisher || e.silent > standby.Pause || e.unreported >= standby.PublisherReportEvery
+}
+
+// ended reports whether the channel has been ended or suspended since the encoder came.
+func (e *reported) ended(status *pb.AirStatus) bool {
+	e.ends.CompareAndSwap(nil, &status.Ends)
+	return status.Ends > *e.ends.Load()
+}
+
+func (e *reported) report() *pb.EncoderReport {
+	e.sequence, e.unreported = e.sequence+1, 0
+	return &pb.EncoderReport{
+		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.broadcast.Number(), SilentMs: uint32(e.silent.Milliseconds()),
+		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote,
 	}
 }
 
@@ -152,7 +180,7 @@ func (e *reported) observe(status *pb.AirStatus) {
 	b, now := e.broadcast, time.Now()
 	switch {
 	case !b.standby.active.Load():
-	case status.Ends > e.request.Ends:
+	case e.ended(status):
 		b.stop(ErrEndedByOrder)
 	default:
 		b.standby.cue.Store(&datedCue{e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Steady: e.steady}, status), now})

@@ -27,6 +27,8 @@ type Server struct {
 	Slept func() (total, lately time.Duration)
 	// ReportEncoders, if set likewise, takes reports to the playlist groups' leaders. Calls may overlap. Without it, no encoder is a standby.
 	ReportEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
+	// Publisher says that the server is `tombola publish`. There are thousands, so one reports an encoder that is on air less often.
+	Publisher bool
 	// HandedOver, if set likewise, is closed once a new process has the ports.
 	HandedOver <-chan struct{}
 

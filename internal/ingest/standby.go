@@ -100,8 +100,9 @@ func (b *Broadcast) arrive(start Start) error {
 	if b.reported == nil {
 		return b.goOnAir(start)
 	}
-	start.Switch.Reports = true
+	start.Switch.Reports = !b.server.Publisher
 	if status, err := b.server.askStatus(context.WithoutCancel(b.ctx), b.channel); err == nil {
+		b.reported.ends.CompareAndSwap(nil, &status.Ends)
 		reason, standsBy := standby.Arrive(status)
 		if standsBy {
 			return errStandby
@@ -230,7 +231,7 @@ func (b *Broadcast) startFromStandby(cue *standby.Cue, first segmenter.Chunk) er
 			return errors.Join(err, b.request.Flaw)
 		}
 	}
-	return b.goOnAir(Start{Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces, Backup: b.request.Backup, Reports: true}})
+	return b.goOnAir(Start{Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces, Backup: b.request.Backup, Reports: !b.server.Publisher}})
 }
 
 func (b *Broadcast) launchSpares(spares []spare) error {
@@ -254,12 +255,13 @@ func (b *Broadcast) refuse(number uint64, cause error) {
 		return
 	}
 	go func() {
-		request := &b.reported.request
 		switch status, err := b.server.askStatus(b.ctx, b.channel); {
+		case err != nil && b.server.Publisher:
+			b.stop(cause) // Its gateways may be too old to say.
 		case err != nil: // Its next segment is fenced too.
-		case status.Ends > request.Ends:
+		case b.reported.ended(status):
 			b.stop(ErrEndedByOrder)
-		case standby.Stays(standby.Encoder{Backup: request.Backup}, number, status):
+		case standby.Stays(standby.Encoder{Backup: b.reported.request.Backup}, number, status):
 			b.standby.displaced.Store(number)
 		case b.Number() == number:
 			b.stop(cause)

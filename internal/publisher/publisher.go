@@ -67,6 +67,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	server := ingest.NewServer(remote{sender})
+	server.ReportEncoders, server.Publisher = sender.reportClient().Report, true
 	if cfg.Ready == nil {
 		cfg.Ready = func() {}
 	}

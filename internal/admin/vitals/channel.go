@@ -24,11 +24,11 @@ type Channel struct {
 	Encoders []Encoder `json:"encoders,omitempty"`
 }
 
-// An Encoder is connected by RTMP or SRT.
+// An Encoder is connected by RTMP or SRT, to the network or to a publisher.
 type Encoder struct {
 	Role     string `json:"role" enum:"primary,backup" doc:"By the URL that it uses."`
 	OnAir    bool   `json:"on_air" doc:"Otherwise it is a standby."`
-	Protocol string `json:"protocol" enum:"rtmp,srt"`
+	Protocol string `json:"protocol" enum:"rtmp,srt,push"`
 	Remote   string `json:"remote" doc:"Its address."`
 	SilentMs uint32 `json:"silent_ms" doc:"Since its last frame, in steps of 250."`
 }

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/reportlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
@@ -61,8 +61,7 @@ type Client struct {
 	http *http.Client
 	// ownRoute takes the place of a channel's name in calls that are about the whole process.
 	ownRoute string
-	// reportsTo is the name of the gateway that gets the next report of encoders.
-	reportsTo atomic.Value
+	reports  reportlink.Client
 
 	mu      sync.Mutex
 	targets []Target
@@ -85,7 +84,9 @@ func NewClient(network proof.Key, id *identity.Identity) *Client {
 	transport := publisher.NewHTTPTransport()
 	// HTTP/1.1 gives each segment in flight a connection, so that none waits behind another.
 	transport.TLSClientConfig, transport.ForceAttemptHTTP2, transport.Proxy = id.ClientTLS(network, proof.RoleGateway, "http/1.1"), false, nil
-	return &Client{http: &http.Client{Transport: transport}, ownRoute: "/" + id.Certificate.Name, routes: map[string]*route{}}
+	c := &Client{http: &http.Client{Transport: transport}, ownRoute: "/" + id.Certificate.Name, routes: map[string]*route{}}
+	c.reports = reportlink.Client{HTTP: c.http, URLs: c.reportURLs, Hedge: reportHedge}
+	return c
 }
 
 // SetGateways replaces the gateways. Segments in flight go on with the old ones.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/reportlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -61,7 +62,7 @@ func (s *Server) Handler(next http.Handler) http.Handler {
 	serve(s, link, callWelcome, noAnswer(s.Gateway.Welcome))
 	serve(s, link, callHealth, noAnswer(s.mergeHealth))
 	serve(s, link, callCheckIn, s.checkIn)
-	link.HandleFunc("POST "+pathReports, s.serveReports)
+	link.HandleFunc("POST "+pathReports, reportlink.Handler(s.Intake))
 
 	mux := http.NewServeMux()
 	mux.Handle("/", next)

@@ -42,6 +42,9 @@ func New(intake *ingest.Server, gateway ingest.Gateway) http.Handler {
 	} {
 		mux.HandleFunc("POST "+path, handler)
 	}
+	if intake.ReportEncoders != nil {
+		mux.HandleFunc("POST "+push.PathEncoders, s.pushReports)
+	}
 	mux.HandleFunc("/push/v1/", func(w http.ResponseWriter, _ *http.Request) {
 		ingest.Refuse(w, fmt.Errorf("%w request: this gateway takes only /push/v2; upgrade `tombola publish`", ingest.ErrMalformed))
 	})

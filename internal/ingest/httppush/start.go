@@ -99,7 +99,8 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 	if len(body.Signature) > 0 {
 		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.
 	}
-	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came)})
+	why := playlist.Switch{Reason: playlist.Reason(body.Reason), Replaces: body.Replaces, Backup: body.Backup}
+	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why})
 	if errors.Is(err, playlist.ErrReplayed) {
 		err = fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
 	} else if errors.Is(err, playlist.ErrStale) {

@@ -18,8 +18,9 @@ const (
 	SilentAfter = 3 * time.Second
 	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
 	LostAfter = 1500 * time.Millisecond
-	// publisherLostAfter is how long a publisher, which sends no reports, may end no segment.
-	publisherLostAfter = 5 * time.Second
+	// A publisher reports an encoder that is on air every PublisherReportEvery, if at all. It may show no pulse for publisherLostAfter.
+	PublisherReportEvery = 2 * time.Second
+	publisherLostAfter   = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
 	HoldFor = time.Minute
 	// SteadyAfter is how long the primary and its process must have run without a Pause to take the channel back.

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A report is shown for listedFor, and forgotten within twice forgottenAfter.
-	listedFor, forgottenAfter = 2 * time.Second, 10 * time.Second
+	listedFor, forgottenAfter = 3 * time.Second, 10 * time.Second
 	// maxEncoders bounds the standbys that are noted for a channel.
 	maxEncoders = 16
 )

@@ -24,7 +24,7 @@ type Switch struct {
 	Reason Reason
 	// Replaces is the broadcast that a standby has judged. It takes the place of no other.
 	Replaces uint64
-	// Backup says that the encoder came by a backup URL, and Reports that its process sends reports of it.
+	// Backup says that the encoder came by a backup URL, and Reports that its process reports it several times a second.
 	Backup, Reports bool
 }
 

@@ -18,6 +18,10 @@ type Start struct {
 	// Gone says that the encoder's connection has broken, and that this segment is all that it left.
 	Gone    bool     `json:"gone,omitempty"`
 	Preview *Preview `json:"preview,omitempty"`
+	// These are from a playlist.Switch.
+	Reason   uint8  `json:"reason,omitempty"`
+	Replaces uint64 `json:"replaces,omitempty"`
+	Backup   bool   `json:"backup,omitempty"`
 }
 
 // A Preview describes the start of the first segment, whose bytes follow the Start's closing brace.
@@ -75,5 +79,23 @@ func (o *EndOrder) Fields(c *canon.Codec) {
 	c.String(&o.Channel)
 	canon.U64(c, &o.Number)
 	canon.U64(c, &o.Next)
+	c.Fixed(o.Signature[:])
+}
+
+// A ReportOrder is the broadcaster's word for reports of its encoders.
+type ReportOrder struct {
+	Channel string
+	// Body is the hash of the request's.
+	Body proof.Hash
+	proof.Signed
+}
+
+// Tag implements proof.Statement.
+func (*ReportOrder) Tag() string { return "tombola/encoders/1" }
+
+// Fields implements canon.Value.
+func (o *ReportOrder) Fields(c *canon.Codec) {
+	c.String(&o.Channel)
+	c.Fixed(o.Body[:])
 	c.Fixed(o.Signature[:])
 }

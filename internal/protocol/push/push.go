@@ -11,7 +11,9 @@ const (
 	PathSegment = "/push/v2/segment"
 	PathClock   = "/push/v2/clock"
 	PathRoom    = "/push/v2/room"
-	PathEnd     = "/push/v2/end"
+	// PathEncoders takes protobuf, as package reportlink sends it.
+	PathEncoders = "/push/v2/encoders"
+	PathEnd      = "/push/v2/end"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 	HeaderElsewhere = "Tombola-Elsewhere"
 	// HeaderLowLatency comes with the answer to a start or a segment of such a channel. It asks for a chunk every 60 ms, each with its Mark.
 	HeaderLowLatency = "Tombola-Low-Latency"
+	// HeaderSignature is that of a ReportOrder, in base64.
+	HeaderSignature = "Tombola-Signature"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"
 )
