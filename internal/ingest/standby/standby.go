@@ -1,7 +1,7 @@
 // Package standby decides which of a channel's encoders is on air. It does no I/O and reads no clock.
 //
 // The process that holds an encoder decides for it, from the status that the playlist group's leader passes on.
-// The group logs only the outcome.
+// The group logs only the outcome. See journal/decisions/ingest/standby-encoder.md.
 package standby
 
 import (
