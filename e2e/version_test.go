@@ -92,7 +92,9 @@ func TestNodesOfTwoReleasesWorkTogetherUntilTheVersionIsRaised(t *testing.T) {
 		eventually(t, node.Name+" to stop", func() bool { return !node.Running() })
 		require.Equal(t, 1, node.Process().State().ExitCode())
 		require.Contains(t, node.LogTail(5), (&version.TooOldError{Active: nextversion.Version}).Error())
-		require.Regexp(t, "The release on "+node.Name+` \(.+\) is too old`, n.tombola("status").ok())
+		if node.Role == cluster.Gateway { // A ledger node may stop at its own log, before it dials anybody.
+			require.Regexp(t, "The release on "+node.Name+` \(.+\) is too old`, n.tombola("status").ok())
+		}
 		run(next, node)
 	}
 	require.NotContains(t, n.tombola("status").ok(), "too old")

@@ -16,8 +16,12 @@ import (
 const (
 	// Version is the highest that the program knows.
 	Version = version.Newest + 1
+	// Release is its name.
 	Release = "next"
-	// A ledger node logs these when it first applies each command that came with Version, and when it reads the new field of a snapshot.
+)
+
+// A ledger node logs these when it first applies each command that came with Version, and when it reads the new field of a snapshot.
+const (
 	AppliedPlaylist = "applied a playlist command of the next version"
 	AppliedMoney    = "applied a money command of the next version"
 	ReadSnapshot    = "read a snapshot field of the next version"

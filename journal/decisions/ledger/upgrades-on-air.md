@@ -40,3 +40,4 @@ At first any ledger node refused a gateway that was too old. If that was a follo
 ## Limits
 
 A referee that has been down for over 30 s does not hold up `finalize`. When it returns, `status` names it as too old.
+A ledger node that is too old for its own log may stop before it dials anybody. Only its log then has the cause. The test first expected `status` to name it, and failed by chance.
