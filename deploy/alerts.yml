@@ -114,6 +114,21 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Disputes have waited 10 minutes for a ruling. A referee's log says why, unless none runs their engine."}
 
+  - name: tombola-recording
+    rules:
+      - alert: TombolaRecorderBehind
+        expr: tombola_recorder_behind_seconds > 60
+        labels: {severity: page}
+        annotations: {summary: "The store is slow or down, so segments wait on {{ $labels.instance }}'s disk. `tombola status` has the cause."}
+      - alert: TombolaRecorderDiskFails
+        expr: tombola_recorder_disk_failing > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} cannot keep what the store has not taken. Free or mend its disk."}
+      - alert: TombolaRecordingLostSegments
+        expr: sum(increase(tombola_recorder_lost_segments_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Recordings have gaps that the live playlists did not. The recorders' logs name them."}
+
   - name: tombola-money
     rules:
       - alert: TombolaConviction

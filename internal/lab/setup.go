@@ -54,12 +54,15 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	if len(hosts) > 0 && plan.RealVideo() {
 		return errors.New("the lab runs real video only on one machine; use its run command")
 	}
+	if len(hosts) > 0 && plan.Network.Recorders > 0 {
+		return errors.New("the lab runs recorders only on one machine; use its run command")
+	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; name a new folder", dir)
 	}
 	n := plan.Network
 	spec := cluster.Spec{
-		Ledgers: n.Ledgers, Gateways: n.Gateways, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
+		Ledgers: n.Ledgers, Gateways: n.Gateways, Recorders: n.Recorders, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
 		PlaylistGroups: n.PlaylistGroups, Rules: rules,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
 	}
@@ -139,7 +142,7 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 		Scenario: plan.Name, Network: c.Network.Key, Warmup: plan.Warmup, Duration: plan.Duration,
 		Ladder: plan.Settings.Renditions(), CheckPercent: plan.Settings.CheckPercent,
 		Fund:     plan.Network.Fund,
-		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger),
+		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger), Recorders: plan.Nodes(scenario.RoleRecorder),
 	}
 	var errs []error
 	newKey := func(path string) proof.Key {
@@ -182,7 +185,11 @@ func (s *Setup) register(ctx context.Context, run *record.Run) error {
 		accounts = append(accounts, &cluster.Account{Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, RateCap: a.RateCap})
 	}
 	for _, c := range s.Plan.Channels {
-		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: s.Plan.Settings.Record(c.Index)})
+		settings := s.Plan.Settings.Record(c.Index)
+		if s.Plan.Network.Recorders > 0 {
+			settings.Recording = &tombolav1.RecordingSettings{Automatic: new(true)}
+		}
+		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: settings})
 	}
 	// An operator is named once for each of its rates.
 	type offer struct {
