@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -125,4 +126,14 @@ func TestAnEncoderLosesNoFrameWhenItsGatewayFails(t *testing.T) {
 			n.requireNobodyConvicted()
 		})
 	}
+}
+
+// gauge returns the value of one of a node's series, or 0 if it has none.
+func gauge(t *testing.T, node *cluster.Node, series string) (value float64) {
+	_, metrics := httpGet(t, node.OpsURL()+"/metrics")
+	if _, rest, found := bytes.Cut(metrics, []byte("\n"+series+" ")); found {
+		_, err := fmt.Sscan(string(rest), &value)
+		require.NoError(t, err)
+	}
+	return value
 }
