@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,10 +38,12 @@ func (n *network) startBalancer() balancer {
 	}
 	edits := []string{"bind :1935", "bind " + b.rtmp, "bind :443", "bind " + b.http}
 	for i, g := range n.Gateways {
-		check := " port " + parseURL(t, g.OpsURL()).Port()
+		checked := func(node *cluster.Node, url string) string {
+			return parseURL(t, url).Host + " port " + parseURL(t, node.OpsURL()).Port()
+		}
 		edits = append(edits,
-			fmt.Sprintf("10.0.0.1%d:1935", i+1), parseURL(t, g.RTMPURL("key")).Host+check,
-			fmt.Sprintf("10.0.0.1%d:443", i+1), parseURL(t, g.URL()).Host+check)
+			fmt.Sprintf("10.0.0.1%d:1935 port 9471", i+1), checked(n.Ingests[i], n.Ingests[i].RTMPURL("key")),
+			fmt.Sprintf("10.0.0.1%d:443", i+1), checked(g, g.URL()))
 	}
 	config = strings.NewReplacer(edits...).Replace(config)
 	require.NotContains(t, config, " 10.0.0.", "the network needs as many gateways as the manual")
@@ -60,6 +63,29 @@ func parseURL(t *testing.T, text string) *url.URL {
 	return u
 }
 
+// sendAndPlay has one ffmpeg send a new channel, and another play it through the balancer. Its result counts the frames played, and requires that neither has quit.
+func (n *network) sendAndPlay(b balancer, name, format string, url func(key string) string) (played func() int) {
+	t, c, dir := n.t, n.createChannel(name), n.t.TempDir()
+	recording, frames := filepath.Join(dir, "clip.ts"), filepath.Join(dir, "frames")
+	require.NoError(t, os.WriteFile(recording, clipSegments(120).Bytes(), 0o600))
+	encoder := background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", format, url(c.StreamKey)))
+	playlistURL := "http://" + b.http + "/hls/" + name + "/240p.m3u8"
+	eventually(t, "a first segment", func() bool {
+		_, text := httpGet(t, playlistURL)
+		return bytes.Contains(text, []byte("#EXTINF"))
+	})
+	n.viewer(name).alternate(n.Gateways, nil)
+	player := background(t, exec.Command("ffmpeg", "-v", "warning", "-nostdin", "-i", playlistURL, "-an", "-c", "copy", "-flush_packets", "1", "-f", "framecrc", frames))
+	played = func() int {
+		require.Nil(t, encoder.State(), "the encoder of %s has quit", name)
+		require.Nil(t, player.State(), "the player of %s has quit", name)
+		lines, _ := os.ReadFile(frames) // It is not there before the first frame.
+		return bytes.Count(lines, []byte("\n"))
+	}
+	eventually(t, "the player to begin", func() bool { return played() > clip.SegmentFrames })
+	return played
+}
+
 func TestFFmpegSendsAndPlaysThroughAnOutageOfTheLedger(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]struct {
@@ -71,39 +97,36 @@ func TestFFmpegSendsAndPlaysThroughAnOutageOfTheLedger(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			n := startNetwork(t, cluster.Spec{Gateways: 3})
-			c, b, dir := n.createChannel("kept"), n.startBalancer(), t.TempDir()
-			recording, frames := filepath.Join(dir, "clip.ts"), filepath.Join(dir, "frames")
-			require.NoError(t, os.WriteFile(recording, clipSegments(120).Bytes(), 0o600))
-			encoder := background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", "flv", "rtmp://"+b.rtmp+"/live/"+c.StreamKey))
-			playlistURL := "http://" + b.http + "/hls/kept/240p.m3u8"
-			eventually(t, "a first segment", func() bool {
-				_, text := httpGet(t, playlistURL)
-				return bytes.Contains(text, []byte("#EXTINF"))
-			})
-			n.viewer(c.Name).alternate(n.Gateways, nil)
-			player := background(t, exec.Command("ffmpeg", "-v", "warning", "-nostdin", "-i", playlistURL, "-an", "-c", "copy", "-flush_packets", "1", "-f", "framecrc", frames))
-			played := func() int {
-				require.Nil(t, encoder.State(), "the encoder has quit")
-				require.Nil(t, player.State(), "the player has quit")
-				lines, _ := os.ReadFile(frames) // It is not there before the first frame.
-				return bytes.Count(lines, []byte("\n"))
+			n := startWithIngest(t, cluster.Spec{Gateways: 3, Ingests: 3})
+			b := n.startBalancer()
+			broadcasts := []func() int{
+				n.sendAndPlay(b, "balanced", "flv", func(key string) string { return "rtmp://" + b.rtmp + "/live/" + key }),
+				n.sendAndPlay(b, "srt", "mpegts", n.Ingests[0].SRTURL),
+				n.sendAndPlay(b, "direct", "flv", n.Gateways[0].RTMPURL),
 			}
-			eventually(t, "the player to begin", func() bool { return played() > clip.SegmentFrames })
 
 			for _, node := range n.Ledgers[:2] {
 				fault.do(node)
 			}
-			time.Sleep(fault.lasts)
-			for _, g := range n.Gateways {
-				require.NoError(t, g.Ready(t.Context()))
+			const filled = 10 * time.Second
+			time.Sleep(filled)
+			held := gauge(t, n.Ingests[0], "tombola_ingest_budget_used_bytes")
+			time.Sleep(fault.lasts - filled)
+			require.Less(t, gauge(t, n.Ingests[0], "tombola_ingest_budget_used_bytes"), held+float64(10*len(clip.Segment(0))))
+			for _, node := range slices.Concat(n.Gateways, n.Ingests) {
+				require.NoError(t, node.Ready(t.Context()))
 			}
-			before := played()
+			var before []int
+			for _, played := range broadcasts {
+				before = append(before, played())
+			}
 			for _, node := range n.Ledgers[:2] {
 				fault.undo(node)
 			}
-			// Up to three of those may be from before the outage's end.
-			eventually(t, "five more segments to be played", func() bool { return played() > before+5*clip.SegmentFrames })
+			for i, played := range broadcasts {
+				// Up to three of those may be from before the outage's end.
+				eventually(t, "five more segments to be played", func() bool { return played() > before[i]+5*clip.SegmentFrames })
+			}
 		})
 	}
 }
