@@ -56,6 +56,11 @@ type fakeTask struct {
 	ready, cancelled time.Time
 	// delay is added to its last chunk.
 	delay time.Duration
+	// It will have each part that it was asked for at its time in partsReady.
+	partsReady     []time.Time
+	partsSent      int
+	spoilPart      func(*Output)
+	withholdsParts bool
 
 	wrong, malformed, missing, withheld bool
 	// unprovable says that a referee convicts nobody of it, and stamped that its output says that the source is damaged.
@@ -131,8 +136,10 @@ func (f *fakeWorker) receive(send Send) {
 		}
 	case *work.Chunk:
 		f.feed(m.Attempt, len(send.Payload), m.Ms, false)
+		f.askedForParts(m.Attempt, m.Parts)
 	case *work.Trailer:
 		f.feed(m.Attempt, len(send.Payload), m.Source.DurationMs, true)
+		f.askedForParts(m.Attempt, m.Parts)
 		for _, repay := range m.Repays {
 			f.running[slices.IndexFunc(f.running, func(t *fakeTask) bool { return t.ID == repay.Task })].extra = f.world.tickets[repay.Pay.Ticket.Offset]
 		}
@@ -201,6 +208,7 @@ func (f *fakeWorker) step() {
 		f.say(func(time.Time) { w.Declined(f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
 	}
 	for _, t := range slices.Clone(f.running) {
+		f.deliverParts(t)
 		behind := func(o *fakeTask) bool {
 			return o.attempt == t.attempt && len(o.marks) > 0 && o.marks[0].at.After(w.clock)
 		}

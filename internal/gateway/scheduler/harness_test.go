@@ -224,8 +224,10 @@ func (w *world) arrive(o *outcome) (ended bool) {
 	case o.stage != arriving:
 		return true
 	case ms >= o.lastMs:
+		o.markParts(o.lastMs)
 		w.End(o.Segment, prefix(o.lastMs), w.trailer(o), true)
-	case ms >= o.input.Ms+250 || ms >= 1880 && o.input.Ms < 1880:
+	case ms >= o.input.Ms+250 || ms >= 1880 && o.input.Ms < 1880 || o.InParts && ms >= o.input.Ms+60:
+		o.markParts(ms)
 		w.Input(o.Segment, prefix(ms))
 	}
 	w.act()

@@ -73,3 +73,22 @@ func TestAJobWaitsOnlySoLongInAllUntilItHasCaughtUp(t *testing.T) {
 		require.True(t, early.paused.Load())
 	})
 }
+
+func TestASegmentInPartsIsNeverPausedAndEachPartsEndIsUrgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, inParts, plain, ending := New(2), newJob(), newJob(), newJob()
+		q.Chunk(&plain.Job, LeftMs(2000, 100, 0, false))
+		q.Chunk(&inParts.Job, LeftMs(2000, 100, 0, true))
+		q.Whole(&ending.Job, 100)
+		require.True(t, plain.paused.Load())
+		require.False(t, inParts.paused.Load())
+		q.Idle(&ending.Job)
+		for _, c := range []struct {
+			givenMs, finishedMs uint32
+			urgent              bool
+		}{{133, 66, false}, {266, 200, true}, {400, 266, true}, {400, 333, false}, {666, 600, true}} {
+			q.Chunk(&inParts.Job, LeftMs(2000, c.givenMs, c.finishedMs, true))
+			require.Equal(t, c.urgent, plain.paused.Load(), "%+v", c)
+		}
+	})
+}

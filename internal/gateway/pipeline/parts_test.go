@@ -1,0 +1,101 @@
+package pipeline
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/prooftest"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
+)
+
+var keys = prooftest.NewSigners()
+
+// markClip takes a source through a gateway, frame by frame. The marks are signed by signer or, if that is nil, by the gateway.
+func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *validate.Expectation, error) {
+	network, chain, data := keys.Network.Key(), keys.Prove("news", 7, true), clip.Segment(0)
+	p := &Pipeline{Network: &identity.Network{Key: network, Engine: engine.Builtin}, Incarnation: identity.Issue(keys.Network, proof.RoleRun, "gateway-1")}
+	statement, delegated := chain.Source, signer == nil
+	if statement.Hash = proof.Sum(data); delegated {
+		p.Incarnation.Sign(network, &statement)
+	} else {
+		signer.Sign(network, &statement)
+	}
+	source, err := engine.Expect(engine.Builtin, &statement, data)
+	require.NoError(t, err)
+	ladder, prefixes := proof.DefaultLadder(), enginetest.Prefixes(source)
+	seg := &transcoding{in: &ingest.Segment{Delegated: delegated}, channel: &registry.Channel{
+		Certificate: chain.Channel, Delegation: chain.Delegation, Ladder: ladder,
+		Renditions: slices.Concat([]proof.Profile{{Name: proof.SourceRendition}}, ladder, []proof.Profile{{Name: proof.AudioRendition}}),
+	}}
+	seg.Header, seg.Ladder, seg.InParts = new(statement.Header()), ladder, true
+	seg.Outline, err = engine.Begin(engine.Builtin, seg.Header, prefixes[0].Data)
+	require.NoError(t, err)
+	var hasher proof.Hasher
+	for _, prefix := range prefixes {
+		chunk := segment.Snapshot{Prefix: prefix}
+		if mark := seg.Header.Mark(len(prefix.Data), proof.Sum(prefix.Data), prefix.Frames, prefix.Ms); !delegated {
+			signer.Sign(network, mark)
+			chunk.Mark = &mark.Signed
+		}
+		require.NoError(t, seg.Outline.Extend(prefix))
+		if err := p.markParts(seg, chunk, &hasher); err != nil {
+			return p, seg, source, err
+		}
+	}
+	p.endParts(seg, source)
+	return p, seg, source, nil
+}
+
+func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
+	for _, signer := range []*proof.Signer{keys.Broadcaster, nil} {
+		p, seg, source, err := markClip(t, signer)
+		require.NoError(t, err)
+		require.Len(t, seg.Parts(), 6)
+		builtin, err := engine.New(p.Network)
+		require.NoError(t, err)
+		played := map[string][]byte{}
+		for index, part := range seg.Parts() {
+			var outputs []*scheduler.Output
+			for _, profile := range seg.Ladder {
+				whole, err := engine.Run(t.Context(), builtin, source, profile)
+				require.NoError(t, err)
+				out := &scheduler.Output{Part: part, Data: part.Media(profile, whole)}
+				out.Receipt = proof.Receipt{Job: proof.Job{Channel: "news", Position: 7, Source: part.ID, Profile: profile}, Output: proof.Sum(out.Data), Worker: keys.Worker.Key()}
+				keys.Worker.Sign(p.Network.Key, &out.Receipt)
+				outputs = append(outputs, out)
+			}
+			for _, sealed := range p.sealPart(seg, outputs) {
+				served := slices.Concat(sealed.data, sealed.proof.Packets())
+				require.NoError(t, prooftest.PartCase{Network: p.Network.Key, Channel: "news", Position: 7, Index: index, Rendition: sealed.Name, Served: served}.Verify())
+				require.LessOrEqual(t, len(sealed.proof.Packets()), 6*mpegts.PacketBytes)
+				played[sealed.Name] = append(played[sealed.Name], served...)
+			}
+		}
+		require.Len(t, played, len(seg.Ladder)+1)
+		for name, stream := range played {
+			got, err := mpegts.Scan(stream)
+			require.NoError(t, err)
+			if require.Equal(t, source.Info.Audio.Frames(), got.Audio.Frames()); name != proof.AudioRendition {
+				require.Equal(t, source.Info.Video.Frames(), got.Video.Frames())
+			}
+		}
+	}
+}
+
+func TestAMarkThatIsNotTheBroadcastersGetsNoPart(t *testing.T) {
+	_, seg, _, err := markClip(t, keys.Worker)
+	require.ErrorIs(t, err, ingest.ErrUnauthorized)
+	require.Empty(t, seg.Parts())
+}

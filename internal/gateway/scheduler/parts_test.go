@@ -1,0 +1,188 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A partLog is what became of a segment's parts.
+type partLog struct {
+	countingDocket
+	passed [][]*Output
+	// late has the time from each part's end until it passed.
+	late []time.Duration
+}
+
+func (log *partLog) follow(o *outcome) {
+	o.InParts, o.Docket = true, log
+	o.OnPart = func(outputs []*Output) {
+		end := o.first.Add(time.Duration(validate.PartEndMs(len(log.passed))) * time.Millisecond)
+		log.passed, log.late = append(log.passed, outputs), append(log.late, o.world.clock.Sub(end))
+	}
+}
+
+func (log *partLog) requireRight(t *testing.T, parts int) {
+	t.Helper()
+	require.Len(t, log.passed, parts)
+	for index, outputs := range log.passed {
+		require.Len(t, outputs, len(proof.DefaultLadder()))
+		for _, out := range outputs {
+			require.EqualValues(t, index, out.Part.Index)
+			require.Equal(t, out.Receipt.Job.ID(), out.Receipt.Output)
+		}
+	}
+}
+
+// markParts gives a segment the parts that its first ms finish.
+func (o *outcome) markParts(ms uint32) {
+	mark := &proof.Mark{Bytes: ms, Source: proof.Source{DurationMs: ms, Frames: prefix(ms).Frames}}
+	for index := len(o.parts); o.InParts && index < validate.PartAt(ms); index++ {
+		name := proof.Part{Index: uint8(index), Mark: mark}
+		if ms == o.lastMs {
+			name.Mark, name.Last = nil, index == validate.PartAt(ms)-1
+		}
+		o.SetParts(append(o.parts, &Part{Part: validate.Part{Part: name}}))
+	}
+}
+
+// askedForParts notes that the chunk which an attempt has just had finishes that many.
+func (f *fakeWorker) askedForParts(attempt work.TaskID, count uint8) {
+	for _, t := range f.running {
+		for t.attempt == attempt && len(t.partsReady) < int(count) {
+			t.partsReady = append(t.partsReady, t.ready)
+		}
+	}
+}
+
+func (f *fakeWorker) deliverParts(t *fakeTask) {
+	for ; t.partsSent < len(t.partsReady) && !t.partsReady[t.partsSent].After(f.world.clock) && !t.withholdsParts; t.partsSent++ {
+		job := t.job
+		job.Source = proof.Hash{byte(1 + t.partsSent)}
+		out := &Output{Part: &Part{Part: validate.Part{Part: proof.Part{Index: uint8(t.partsSent)}}}, Receipt: proof.Receipt{Job: job, Worker: f.Key, Output: job.ID()}}
+		if t.spoilPart != nil {
+			t.spoilPart(out)
+		}
+		f.say(func(time.Time) { f.world.PartDelivered(f.Worker, t.ID, out) })
+	}
+}
+
+// partsWorld samples no job.
+func partsWorld(t *testing.T, workers int) *world {
+	w := warm(t, workers)
+	w.dice = highDice()
+	for _, f := range w.fleet {
+		f.MakesParts = true
+	}
+	return w
+}
+
+func (w *world) streamParts(checked bool) (*outcome, *partLog) {
+	log := new(partLog)
+	return w.stream(0, log.follow, func(o *outcome) { o.Resent = checked }), log
+}
+
+func wrongPart(index uint8) func(*Output) {
+	return func(out *Output) {
+		if out.Part.Index == index {
+			out.Receipt.Output = proof.Hash{}
+		}
+	}
+}
+
+func TestPartsPassInOrderWhileTheirSegmentArrivesAndCostNoMoreTickets(t *testing.T) {
+	for checked, tickets := range map[bool]int{false: 4, true: 8} {
+		w := partsWorld(t, 3)
+		before := len(w.tickets)
+		o, log := w.streamParts(checked)
+		w.until(t, func() bool { return o.done })
+		requireComplete(t, o)
+		log.requireRight(t, 6)
+		require.Less(t, slices.Max(log.late), 100*time.Millisecond)
+		require.Len(t, w.tickets, before+tickets)
+		require.Zero(t, log.countingDocket)
+	}
+}
+
+func TestACheckedPartWaitsForItsCheckersReceipt(t *testing.T) {
+	w := partsWorld(t, 2)
+	w.Disconnect(w.fleet[2].Worker)
+	o, log := w.streamParts(true)
+	_, check := w.find(o.jobs[0].tasks[1])
+	check.withholdsParts = true
+	w.run(900 * time.Millisecond)
+	log.requireRight(t, 0)
+	check.withholdsParts = false
+	w.run(TickEvery)
+	log.requireRight(t, 2)
+}
+
+func TestAWrongPartIsDisputedAndARefereeGoesOn(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, log := w.streamParts(true)
+	_, first := w.holder(o)
+	first.spoilPart, first.withheld = wrongPart(2), true
+	w.until(t, func() bool { return o.done })
+	requireComplete(t, o)
+	log.requireRight(t, 6)
+	require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
+	for _, outputs := range log.passed[2:] {
+		require.Equal(t, w.fleet[3].Key, outputs[0].Receipt.Worker)
+	}
+}
+
+func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, log := w.streamParts(false)
+	_, first := w.holder(o)
+	first.spoilPart = func(out *Output) { out.Malformed, out.Receipt.Output = true, proof.Hash{} }
+	w.until(t, func() bool { return o.done })
+	log.requireRight(t, 6)
+	require.Equal(t, countingDocket{accused: 1}, log.countingDocket)
+}
+
+func TestAReplayGoesOnFromThePartsThatPassedOnlyIfItMakesThemToo(t *testing.T) {
+	for wrong, want := range map[uint8]struct{ parts, accused int }{proof.MaxParts: {6, 0}, 1: {2, 2}} {
+		w := partsWorld(t, 3)
+		o, log := w.streamParts(false)
+		f, first := w.holder(o)
+		first.spoilPart = wrongPart(wrong)
+		w.until(t, func() bool { return len(log.passed) == 2 })
+		w.Disconnect(f.Worker)
+		w.until(t, func() bool { return o.done })
+		requireComplete(t, o)
+		require.Len(t, log.passed, want.parts)
+		require.Equal(t, want.accused, log.accused, "a worker that has gone still answers for its parts")
+	}
+}
+
+func TestAWorkerThatReportsProgressButSignsNoPartIsHedgedInTheFirstHalf(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, log := w.streamParts(false)
+	_, first := w.holder(o)
+	first.withholdsParts = true
+	w.run(900 * time.Millisecond)
+	log.requireRight(t, 2)
+}
+
+func TestAWorkerWithoutPartsGetsASegmentWholeAndOnlyIfNoOtherCan(t *testing.T) {
+	w := warm(t, 4)
+	o, log := w.streamParts(false)
+	w.until(t, func() bool { return o.done })
+	requireComplete(t, o)
+	log.requireRight(t, 0)
+	require.False(t, o.history[0].lagged)
+
+	w.fleet[2].MakesParts = true
+	for range 5 {
+		o, _ := w.streamParts(false)
+		f, _ := w.holder(o)
+		require.Same(t, w.fleet[2], f)
+	}
+}
