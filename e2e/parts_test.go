@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bytes"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -9,19 +11,24 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// lowLatencyBroadcaster is broadcaster for a channel with that setting, all of whose jobs are checked.
-func (n *network) lowLatencyBroadcaster(name string, gateway *cluster.Node) *broadcaster {
+// lowLatencyChannel is addAccount for a channel with that setting, all of whose jobs are checked.
+func (n *network) lowLatencyChannel(name string, gateway *cluster.Node) *cluster.Account {
 	settings := &v1.ChannelSettings{LowLatency: new(true), CheckPercent: new(uint32(100))}
 	account := &cluster.Account{Name: name, Deposit: plenty, Channels: []cluster.Channel{{Name: name, Settings: settings}}}
 	require.NoError(n.t, n.AddAccounts(bounded(n.t), account))
 	eventually(n.t, "every worker", func() bool { return n.metric(gateway, "workers") == len(n.Workers) })
-	return n.broadcasterOf(account, gateway)
+	return account
+}
+
+func (n *network) lowLatencyBroadcaster(name string, gateway *cluster.Node) *broadcaster {
+	return n.broadcasterOf(n.lowLatencyChannel(name, gateway), gateway)
 }
 
 // arrivingWithMarks is arriving, for a publisher that does as its gateway asks.
@@ -111,4 +118,19 @@ func TestAWrongPartConvictsThoughItsSegmentNeverEnds(t *testing.T) {
 	require.Len(t, convictions, 1)
 	require.Equal(t, cheat.Key[:], convictions[0].Worker)
 	require.Contains(t, n.tombola("conviction", "replay", n.status().Convictions[0].ID).ok(), "agrees with the referee")
+}
+
+// The gateway signs the marks here. The clip has B-frames and sound.
+func TestHonestFFmpegWorkersAgreeOnEveryPartOfALiveStream(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2, Engine: engine.FFmpeg})
+	g, path := n.Gateways[0], filepath.Join(t.TempDir(), "clip.ts")
+	key := n.lowLatencyChannel("news", g).StreamKey("news")
+	require.NoError(t, os.WriteFile(path, clip.Segment(0), 0o600))
+	background(t, exec.Command("ffmpeg", "-v", "error", "-re", "-stream_loop", "-1", "-i", path, "-c", "copy", "-f", "flv", g.RTMPURL(key)))
+	eventually(t, "the parts of four segments", func() bool {
+		require.Zero(t, n.metric(g, "disputes_recorded_total"))
+		return n.sealedParts(g) >= 24
+	})
+	n.requireNobodyConvicted()
 }

@@ -95,7 +95,7 @@ func (t *task) signParts(output []byte, whole bool) {
 	w.mu.Unlock()
 	for _, p := range owed {
 		end, finished := p.End(t.Job.Profile, output)
-		if !finished && !whole {
+		if !whole && (!finished || !p.isWellFormed(t.Job.Profile, output[:end])) {
 			return
 		}
 		receipt := t.signFor(p.id, proof.Sum(p.Media(t.Job.Profile, output)))
@@ -104,6 +104,12 @@ func (t *task) signParts(output []byte, whole bool) {
 		t.unsentParts = append(t.unsentParts, signedPart{work.PartReceipt{Task: t.Task.ID, Output: receipt.Output, Signed: receipt.Signed}, end})
 		w.mu.Unlock()
 	}
+}
+
+// isWellFormed checks an output up to the part's end. The engine checks only whole outputs, and a receipt risks the bond.
+func (p *part) isWellFormed(profile proof.Profile, output []byte) bool {
+	_, err := p.Check(profile, output)
+	return err == nil
 }
 
 // takePartReceipts returns those that are covered by that much of the output. It needs the worker's lock.

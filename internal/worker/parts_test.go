@@ -78,6 +78,45 @@ func TestSignsEachPartWithItsBytes(t *testing.T) {
 	require.Equal(t, proof.Sum(right), result.Receipt.Output)
 }
 
+// A dribblingEngine waits for the whole source, and then releases its output frame by frame before it ends it. ffmpeg can do that too.
+type dribblingEngine struct{ engine.Engine }
+
+func (e dribblingEngine) Start(_ *proof.Header, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) {
+		r := renditions[0]
+		output, err := engine.Run(r.Ctx, e.Engine, source, r.Profile)
+		for frames := range len(source.Times) {
+			end, _ := mpegts.EndOfFrames(output, true, frames+1)
+			progress(uint32(frames+1), [][]byte{output[:end]})
+		}
+		r.Done(output, err)
+	})
+}
+
+func TestSignsNoPartBeforeTheEngineHasMadeAllOfIt(t *testing.T) {
+	w := newWorker(t)
+	w.cfg.Engine = dribblingEngine{w.honest}
+	s := w.link()
+	o := s.beginInParts(1)
+	o.trailer.Parts = 6
+	s.end(o)
+	source, profile := s.expectation(o), o.Tasks[0].Profile
+	var sent []byte
+	var receipts []work.PartReceipt
+	for range source.Times {
+		var progress work.Progress
+		sent = append(sent, s.expect(work.KindProgress, &progress)...)
+		receipts = append(receipts, progress.Parts...)
+	}
+	result, rest := s.result()
+	require.Len(t, receipts, 5, "only the output's end finishes its last part")
+	require.Len(t, result.Parts, 1)
+	for i, got := range append(receipts, result.Parts...) {
+		part := validate.Part{Part: proof.Part{Index: uint8(i), Last: i == 5}, Expect: source}
+		require.Equal(t, proof.Sum(part.Media(profile, slices.Concat(sent, rest))), got.Output, "part %d", i)
+	}
+}
+
 // A referee would make another part of each of these marks than a worker that had been sent what follows.
 // This engine looks at no chunk, like one that has fallen behind.
 func TestSignsNoPartForAMarkThatMisleads(t *testing.T) {

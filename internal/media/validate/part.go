@@ -14,11 +14,11 @@ type Part struct {
 	Expect *Expectation
 }
 
-// End returns where the part ends in a rendition, given whole frames from that one's start. It reports false if they do
-// not reach that far. For the last part they must be all of the rendition.
+// End returns where the part ends in a rendition, given whole frames from that one's start. If they do not show that,
+// it returns their length and false. They never do for the last part, which ends only with the rendition.
 func (p *Part) End(profile proof.Profile, output []byte) (end int, ok bool) {
 	if p.Last {
-		return len(output), true
+		return len(output), false
 	}
 	return p.Expect.endOfPart(profile, int(p.Index), output)
 }

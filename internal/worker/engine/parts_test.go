@@ -92,7 +92,7 @@ func TestAPartDependsNeitherOnChunksNorOnHowItsSourceGoesOn(t *testing.T) {
 			requireSame := func(part *validate.Part, outputs [][]byte, how string) {
 				for i, profile := range partLadder {
 					end, finished := part.End(profile, outputs[i])
-					require.True(t, finished, "part %d of %s, %s", part.Index, profile.Name, how)
+					require.Equal(t, !part.Last, finished, "part %d of %s, %s", part.Index, profile.Name, how)
 					_, err := part.Check(profile, outputs[i][:end])
 					require.NoError(t, err)
 					require.Equal(t, proof.Sum(part.Media(profile, replays[i])), proof.Sum(part.Media(profile, outputs[i])), "part %d of %s, %s", part.Index, profile.Name, how)
