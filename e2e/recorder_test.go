@@ -31,6 +31,7 @@ func TestARecorderStartsOnlyWithTheRightStoreOrInItsOutage(t *testing.T) {
 	require.NoError(t, cluster.Start(bounded(t), second))
 
 	second.Kill()
+	require.NoError(t, os.RemoveAll(second.DataDir()))
 	require.NoError(t, os.Rename(n.Recordings(), n.Recordings()+".away"))
 	require.NoError(t, cluster.Start(bounded(t), second))
 	require.Equal(t, http.StatusOK, n.pushClip(n.createChannel("news", "--recording", "automatic").StreamKey))

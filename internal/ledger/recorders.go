@@ -4,6 +4,7 @@ import (
 	"context"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,7 +29,7 @@ func (s *service) ListRecorders(ctx context.Context, _ *pb.ListRecordersRequest)
 	reply := &pb.ListRecordersResponse{Recorders: s.roster.Recorders()}
 	if peerOf(ctx).Role == proof.RoleAdmin {
 		for _, name := range s.playlists.Active() {
-			if s.machine.RecordedChannel(name) != nil {
+			if money.IsRecorded(s.machine.RecordedChannel(name).GetSettings()) {
 				reply.RecordedChannels++
 			}
 		}

@@ -24,8 +24,10 @@ type view struct {
 	clock playlist.Time
 	// epochSeen is the clock at the first feed of next's epoch.
 	epochSeen playlist.Time
-	// recordedSince is when recording was turned on.
-	recordedSince playlist.Time
+	// seenFrom is where the feed began, or last skipped positions.
+	seenFrom proof.Position
+	// recordedSince is when recording was turned on, if it is, and turnedOff when it last was turned off.
+	recordedSince, turnedOff playlist.Time
 	// othersHeld is the first segment that another recorder may yet store, or nil.
 	othersHeld *recording.Cursor
 }
@@ -85,8 +87,11 @@ func (c *channel) apply(epoch uint64, feed *v1.ChannelFeed) (added []*segment, e
 		}
 	}
 	if len(feed.Change) > 0 {
+		if from := proof.Position(change.From); from > c.next.Position {
+			c.seenFrom = from
+		}
 		c.next.Position = max(c.next.Position, proof.Position(change.From)+proof.Position(len(change.Entries)))
-		c.recordedSince = playlist.Time(feed.RecordedSince)
+		c.recordedSince, c.turnedOff = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil)
 	}
 	return added, nil
 }

@@ -25,8 +25,8 @@ const (
 // A Follower calls every ledger node, so that each knows all recorders, and takes the feed from one.
 type Follower struct {
 	Recorder *Recorder
-	// LinkAddress and StoreID are told to the nodes.
-	LinkAddress, StoreID string
+	// These are told to the nodes. An empty StoreID is learnt from the first feed.
+	LinkAddress, Store, StoreID string
 	// Nodes returns their addresses, in an order that all recorders share.
 	Nodes func() []string
 	Call  func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error)
@@ -68,7 +68,7 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 		reply, err := f.call(ctx, node)
 		f.mu.Lock()
 		if delete(f.answers, node); err == nil {
-			f.answers[node], f.everFed = answer{time.Now(), reply.Leading, reply.Clock}, f.everFed || reply.Feed != nil
+			f.answers[node] = answer{time.Now(), reply.Leading, reply.Clock}
 		}
 		starting := !f.everFed
 		f.mu.Unlock()
@@ -84,8 +84,8 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 
 func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, error) {
 	request := &v1.FollowRequest{Recorder: f.Recorder.Describe()}
-	request.Recorder.LinkAddress, request.Recorder.StoreId = f.LinkAddress, f.StoreID
 	f.mu.Lock()
+	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store, f.StoreID
 	request.WantsFeed = f.source() == node
 	request.HasProgress = request.WantsFeed || !f.answers[node].leading
 	f.mu.Unlock()
@@ -98,8 +98,20 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	if err != nil || reply.Feed == nil {
 		return reply, err
 	}
+	f.noteFeed(reply.Feed)
 	f.Fed(reply.Feed)
 	return reply, f.Recorder.Apply(reply.Feed)
+}
+
+func (f *Follower) noteFeed(feed *v1.Feed) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.everFed = true
+	for _, r := range feed.Recorders {
+		if r.Name == f.Recorder.Identity.Certificate.Name {
+			f.StoreID = r.StoreId
+		}
+	}
 }
 
 // source returns the node to take the feed from: the leader only if no other will do. It needs f.mu.

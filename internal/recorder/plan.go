@@ -62,7 +62,7 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *
 		p.begin(head, queue[0])
 	}
 	if len(queue) == 0 && v.graceIsOver(head) {
-		p.end(v.next, v.recordedSince)
+		p.end(v.next, v.recordedSince, v)
 	}
 	for _, seg := range queue {
 		if p.bytes >= maxBytes || !p.add(seg, v) {
@@ -103,7 +103,7 @@ func (p *plan) add(seg *segment, v *view) bool {
 	case at != p.next && v.othersHoldBefore(at):
 		return false
 	case !p.goesOnWith(seg):
-		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince)
+		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
 		return false
 	}
 	p.loseUntil(at)
@@ -144,11 +144,13 @@ func (p *plan) goesOnWith(seg *segment) bool {
 	return seg.at <= p.lastListed.Add(grace)+missed*nominalMs
 }
 
-// end makes the pack its recording's last. The positions up to a cursor were its too, unless recording was off meanwhile.
-func (p *plan) end(until recording.Cursor, recordedSince playlist.Time) {
-	if until.RestoreEpoch != p.next.RestoreEpoch || recordedSince <= p.lastListed {
-		p.loseUntil(until)
+// end makes the pack its recording's last. The positions up to a cursor were its too, but for those that were listed while recording was off.
+func (p *plan) end(until recording.Cursor, recordedSince playlist.Time, v *view) {
+	if until.RestoreEpoch == p.next.RestoreEpoch && recordedSince > p.lastListed {
+		stillOnMs := v.turnedOff - min(v.turnedOff, p.lastListed)
+		until.Position = min(until.Position, v.seenFrom, p.next.Position+proof.Position(stillOnMs/nominalMs))
 	}
+	p.loseUntil(until)
 	p.ends = true
 }
 

@@ -212,6 +212,26 @@ func TestNothingIsRecordedOrMissedWhileRecordingIsOff(t *testing.T) {
 	})
 }
 
+func TestWhatWasListedJustBeforeRecordingWasTurnedOffIsRecordedOrAGap(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		unseenFor := func(name string, length, after time.Duration) {
+			w.broadcast(name, 20*time.Second)
+			w.nodes[0].shutDown()
+			w.broadcast(name, length)
+			w.setRecording(name, false)
+			w.broadcast(name, after)
+			w.nodes[0].start()
+		}
+		unseenFor("a", 10*time.Second, 10*time.Second)
+		w.requireWhole("a")
+		unseenFor("b", 10*time.Second, time.Minute)
+		time.Sleep(75 * time.Second)
+		lost, unseen := w.audit("b")
+		require.Subset(t, lost, []proof.Position{10, 14})
+		require.Empty(t, unseen)
+	})
+}
+
 func TestOnlyTheChosenRenditionsAreFetched(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		w.with(func() { w.channel("a").settings.Renditions = &v1.RecordedRenditions{Names: []string{"360p"}} })

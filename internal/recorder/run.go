@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -19,10 +20,15 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
+
+// claimLimit is short, since the gateways go on dropping segments while a recorder starts.
+const claimLimit = 5 * time.Second
 
 // A process is a recorder with its links to the network.
 type process struct {
@@ -30,8 +36,10 @@ type process struct {
 	config   Config
 	ledger   *client.Client
 	gateways *segmentstore.Store
-	storeID  string
-	revoked  atomic.Pointer[[]*v1.Holder]
+	// storeID is empty if the store did not answer at the start, and storeSilence then says how.
+	storeID      string
+	storeSilence error
+	revoked      atomic.Pointer[[]*v1.Holder]
 }
 
 // Run records until ctx ends.
@@ -56,6 +64,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { p.Run(ctx); return nil })
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
+	tasks.Go(func() error { return p.giveUpOnUnknownStore(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
 	recordings := library.New(p.Store, p.Recorder, p.ledger.Library())
 	tasks.Go(func() error { recordings.RunRetention(ctx, p.Owns); return nil })
@@ -76,12 +85,15 @@ func open(ctx context.Context, config Config) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, storeID, err := openStore(ctx, config, network.Key)
+	store, err := recording.Open(config.Store, recording.Credentials{AccessKey: config.AccessKey, SecretKey: config.SecretKey})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("recorder.store: %w", err)
 	}
 	started := time.Now()
-	p := &process{config: config, ledger: client.New(network, id), storeID: storeID}
+	p := &process{config: config, ledger: client.New(network, id)}
+	if err := p.claim(ctx, store, network.Key); err != nil {
+		return nil, err
+	}
 	p.gateways = segmentstore.New(segmentstore.Config{Identity: id, Network: network.Key, Awake: func() time.Duration { return time.Since(started) }})
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
@@ -93,13 +105,35 @@ func open(ctx context.Context, config Config) (*process, error) {
 	return p, nil
 }
 
+// claim fails if the store refuses. One that only does not answer may be in an outage, which giveUpOnUnknownStore decides.
+func (p *process) claim(ctx context.Context, store *recording.Store, network proof.Key) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, claimLimit)
+	defer cancel()
+	if p.storeID, err = store.Claim(ctx, network); err == nil {
+		return nil
+	}
+	p.storeSilence = fmt.Errorf("recorder.store %s: %w", p.config.Store, err)
+	if _, refused := errors.AsType[recording.MisconfiguredError](err); refused {
+		return p.storeSilence
+	}
+	return nil
+}
+
+// giveUpOnUnknownStore fails unless the ledger gives a feed, which it does only if some recorder has used a store by this name.
+func (p *process) giveUpOnUnknownStore(ctx context.Context) error {
+	if p.storeSilence != nil && pace.Sleep(ctx, claimLimit) && p.Fed() != nil {
+		return p.storeSilence
+	}
+	return nil
+}
+
 func (p *process) follow(ctx context.Context) error {
 	ready := sync.OnceFunc(func() {
 		slog.Info("recorder is serving", "name", p.Identity.Certificate.Name, "store", p.config.Store, "memory_mb", p.config.MemoryMB)
 		p.config.Ready()
 	})
 	follower := &Follower{
-		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, StoreID: p.storeID, Nodes: p.ledger.Nodes,
+		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, Store: p.config.Store, StoreID: p.storeID, Nodes: p.ledger.Nodes,
 		Call: func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error) {
 			return p.ledger.RecordersAt(node).Follow(ctx, r)
 		},

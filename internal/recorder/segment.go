@@ -96,7 +96,9 @@ func segmentsOf(feed *v1.ChannelFeed, change *playlistv1.Change, next recording.
 			// After a restore, broadcasts are numbered from its epoch on.
 			mayPredateRestore: next.RestoreEpoch != 0 && (change.Broadcast < next.RestoreEpoch || m.Position < feed.BroadcastStart),
 		}}
-		if seg.at < seg.recordedSince {
+		if at := uint64(seg.at); feed.EarlierSince <= at && at < feed.EarlierUntil {
+			seg.recordedSince = playlist.Time(feed.EarlierSince)
+		} else if at < feed.RecordedSince {
 			continue
 		}
 		seg.entry.Renditions = slices.DeleteFunc(seg.entry.Renditions, func(r playlist.Rendition) bool { return skipped(r.Name) })

@@ -146,7 +146,15 @@ func (w *world) channel(name string) *channel {
 }
 
 func (w *world) setRecording(name string, on bool) {
-	w.with(func() { w.channel(name).settings = &v1.RecordingSettings{Automatic: &on, SinceUnixMs: w.Date()} })
+	w.with(func() {
+		s := proto.CloneOf(w.channel(name).settings)
+		if s.Automatic = &on; on {
+			s.SinceUnixMs = w.Date()
+		} else {
+			s.EarlierSinceUnixMs, s.EarlierUntilUnixMs = s.SinceUnixMs, w.Date()
+		}
+		w.channel(name).settings = s
+	})
 }
 
 // broadcast lists a segment every two seconds for that long, while the ledger is up. Every seventeenth is a gap.
@@ -232,10 +240,7 @@ func (w *world) RecorderFeed() (*v1.Feed, error) {
 func (w *world) RecordedChannel(name string) *v1.Channel {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if c := w.channel(name); c.settings.GetAutomatic() {
-		return &v1.Channel{Name: name, Account: "kestrel", Settings: &v1.ChannelSettings{Recording: c.settings}}
-	}
-	return nil
+	return &v1.Channel{Name: name, Account: "kestrel", Settings: &v1.ChannelSettings{Recording: w.channel(name).settings}}
 }
 
 var errDown = errors.New("it is down")
@@ -269,7 +274,7 @@ func (n *node) start() {
 		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Spool: n.spool, MemoryBytes: 1 << 20,
 	})
 	require.NoError(n.w.t, err)
-	follower := &recorder.Follower{Recorder: r.Recorder, Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
+	follower := &recorder.Follower{Recorder: r.Recorder, StoreID: "the store", Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
 	tasks.Go(func() { r.Run(ctx) })
 	tasks.Go(func() { assert.NoError(n.w.t, follower.Run(ctx)) })
 	n.run = r

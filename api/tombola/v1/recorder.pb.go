@@ -81,7 +81,9 @@ type Recorder struct {
 	// The host:port at which gateways and admins reach it.
 	LinkAddress string `protobuf:"bytes,3,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
 	// Names its store, which must be that of all others.
-	StoreId       string `protobuf:"bytes,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId string `protobuf:"bytes,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Its setting. A recorder that has started during the store's outage has no id yet, and is given that of one with the same setting.
+	Store         string `protobuf:"bytes,12,opt,name=store,proto3" json:"store,omitempty"`
 	StoreIsFolder bool   `protobuf:"varint,5,opt,name=store_is_folder,json=storeIsFolder,proto3" json:"store_is_folder,omitempty"`
 	// Why its last use of the store, or of its own disk, failed. Empty if that did not.
 	StoreFailure string `protobuf:"bytes,6,opt,name=store_failure,json=storeFailure,proto3" json:"store_failure,omitempty"`
@@ -152,6 +154,13 @@ func (x *Recorder) GetLinkAddress() string {
 func (x *Recorder) GetStoreId() string {
 	if x != nil {
 		return x.StoreId
+	}
+	return ""
+}
+
+func (x *Recorder) GetStore() string {
+	if x != nil {
+		return x.Store
 	}
 	return ""
 }
@@ -614,15 +623,18 @@ type ChannelFeed struct {
 	Channel *RecordedChannel       `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Duty    ChannelFeed_Duty       `protobuf:"varint,2,opt,name=duty,proto3,enum=tombola.v1.ChannelFeed_Duty" json:"duty,omitempty"`
 	Clock   uint64                 `protobuf:"varint,3,opt,name=clock,proto3" json:"clock,omitempty"`
-	// A playlist Change from the request's next on. Empty if the channel is no longer recorded, or no longer this recorder's.
+	// A playlist Change from the request's next on. Empty if the channel has never been recorded, is deleted, or is no longer this recorder's.
 	Change []byte `protobuf:"bytes,4,opt,name=change,proto3" json:"change,omitempty"`
 	// How long before its until an entry was listed.
 	Lifetime uint64 `protobuf:"varint,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// The position at which the newest broadcast began.
 	BroadcastStart uint64 `protobuf:"varint,6,opt,name=broadcast_start,json=broadcastStart,proto3" json:"broadcast_start,omitempty"`
-	// When recording was turned on, and the renditions to record. None means all.
-	RecordedSince uint64   `protobuf:"varint,7,opt,name=recorded_since,json=recordedSince,proto3" json:"recorded_since,omitempty"`
-	Renditions    []string `protobuf:"bytes,8,rep,name=renditions,proto3" json:"renditions,omitempty"`
+	// When recording was turned on, or the largest value if it is off, and the last stretch before that in which it was on.
+	RecordedSince uint64 `protobuf:"varint,7,opt,name=recorded_since,json=recordedSince,proto3" json:"recorded_since,omitempty"`
+	EarlierSince  uint64 `protobuf:"varint,11,opt,name=earlier_since,json=earlierSince,proto3" json:"earlier_since,omitempty"`
+	EarlierUntil  uint64 `protobuf:"varint,12,opt,name=earlier_until,json=earlierUntil,proto3" json:"earlier_until,omitempty"`
+	// The renditions to record. None means all.
+	Renditions []string `protobuf:"bytes,8,rep,name=renditions,proto3" json:"renditions,omitempty"`
 	// The furthest stored, and the earliest held, of the other recorders' progress.
 	OthersStored  *Cursor `protobuf:"bytes,9,opt,name=others_stored,json=othersStored,proto3" json:"others_stored,omitempty"`
 	OthersHeld    *Cursor `protobuf:"bytes,10,opt,name=others_held,json=othersHeld,proto3" json:"others_held,omitempty"`
@@ -705,6 +717,20 @@ func (x *ChannelFeed) GetBroadcastStart() uint64 {
 func (x *ChannelFeed) GetRecordedSince() uint64 {
 	if x != nil {
 		return x.RecordedSince
+	}
+	return 0
+}
+
+func (x *ChannelFeed) GetEarlierSince() uint64 {
+	if x != nil {
+		return x.EarlierSince
+	}
+	return 0
+}
+
+func (x *ChannelFeed) GetEarlierUntil() uint64 {
+	if x != nil {
+		return x.EarlierUntil
 	}
 	return 0
 }
@@ -825,12 +851,13 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xe3\x02\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xf9\x02\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\tR\astoreId\x12&\n" +
+	"\bstore_id\x18\x04 \x01(\tR\astoreId\x12\x14\n" +
+	"\x05store\x18\f \x01(\tR\x05store\x12&\n" +
 	"\x0fstore_is_folder\x18\x05 \x01(\bR\rstoreIsFolder\x12#\n" +
 	"\rstore_failure\x18\x06 \x01(\tR\fstoreFailure\x12!\n" +
 	"\fdisk_failure\x18\a \x01(\tR\vdiskFailure\x12\x1a\n" +
@@ -869,7 +896,7 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x122\n" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
-	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\"\xd6\x03\n" +
+	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\"\xa0\x04\n" +
 	"\vChannelFeed\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x120\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x1c.tombola.v1.ChannelFeed.DutyR\x04duty\x12\x14\n" +
@@ -877,7 +904,9 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x1a\n" +
 	"\blifetime\x18\x05 \x01(\x04R\blifetime\x12'\n" +
 	"\x0fbroadcast_start\x18\x06 \x01(\x04R\x0ebroadcastStart\x12%\n" +
-	"\x0erecorded_since\x18\a \x01(\x04R\rrecordedSince\x12\x1e\n" +
+	"\x0erecorded_since\x18\a \x01(\x04R\rrecordedSince\x12#\n" +
+	"\rearlier_since\x18\v \x01(\x04R\fearlierSince\x12#\n" +
+	"\rearlier_until\x18\f \x01(\x04R\fearlierUntil\x12\x1e\n" +
 	"\n" +
 	"renditions\x18\b \x03(\tR\n" +
 	"renditions\x127\n" +

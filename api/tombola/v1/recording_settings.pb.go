@@ -30,9 +30,12 @@ type RecordingSettings struct {
 	// A recording is deleted this long after its end. 0 keeps it for good.
 	RetentionDays *uint32 `protobuf:"varint,3,opt,name=retention_days,json=retentionDays,proto3,oneof" json:"retention_days,omitempty"`
 	// When automatic last became true. The ledger sets it, whatever a request says.
-	SinceUnixMs   int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SinceUnixMs int64 `protobuf:"varint,4,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The last stretch of time in which it was true and that has ended. The ledger sets these too.
+	EarlierSinceUnixMs int64 `protobuf:"varint,5,opt,name=earlier_since_unix_ms,json=earlierSinceUnixMs,proto3" json:"earlier_since_unix_ms,omitempty"`
+	EarlierUntilUnixMs int64 `protobuf:"varint,6,opt,name=earlier_until_unix_ms,json=earlierUntilUnixMs,proto3" json:"earlier_until_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecordingSettings) Reset() {
@@ -93,6 +96,20 @@ func (x *RecordingSettings) GetSinceUnixMs() int64 {
 	return 0
 }
 
+func (x *RecordingSettings) GetEarlierSinceUnixMs() int64 {
+	if x != nil {
+		return x.EarlierSinceUnixMs
+	}
+	return 0
+}
+
+func (x *RecordingSettings) GetEarlierUntilUnixMs() int64 {
+	if x != nil {
+		return x.EarlierUntilUnixMs
+	}
+	return 0
+}
+
 // RecordedRenditions is a message so that an update can tell an empty list from none.
 type RecordedRenditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -144,14 +161,16 @@ var File_tombola_v1_recording_settings_proto protoreflect.FileDescriptor
 const file_tombola_v1_recording_settings_proto_rawDesc = "" +
 	"\n" +
 	"#tombola/v1/recording_settings.proto\x12\n" +
-	"tombola.v1\"\xe7\x01\n" +
+	"tombola.v1\"\xcd\x02\n" +
 	"\x11RecordingSettings\x12!\n" +
 	"\tautomatic\x18\x01 \x01(\bH\x00R\tautomatic\x88\x01\x01\x12>\n" +
 	"\n" +
 	"renditions\x18\x02 \x01(\v2\x1e.tombola.v1.RecordedRenditionsR\n" +
 	"renditions\x12*\n" +
 	"\x0eretention_days\x18\x03 \x01(\rH\x01R\rretentionDays\x88\x01\x01\x12\"\n" +
-	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMsB\f\n" +
+	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x121\n" +
+	"\x15earlier_since_unix_ms\x18\x05 \x01(\x03R\x12earlierSinceUnixMs\x121\n" +
+	"\x15earlier_until_unix_ms\x18\x06 \x01(\x03R\x12earlierUntilUnixMsB\f\n" +
 	"\n" +
 	"_automaticB\x11\n" +
 	"\x0f_retention_days\"*\n" +

@@ -16,11 +16,11 @@ func (m *Machine) RecorderFeed() (*pb.Feed, error) {
 	})
 }
 
-// RecordedChannel returns a channel's record, which must not be changed, or nil unless its broadcasts are recorded.
+// RecordedChannel returns a channel's record, which must not be changed, or nil unless it has a setting for recording.
 func (m *Machine) RecordedChannel(name string) *pb.Channel {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if c := m.channels[name]; IsRecorded(c.GetSettings()) && !c.Deleted {
+	if c := m.channels[name]; c.GetSettings().GetRecording() != nil && !c.Deleted {
 		return c
 	}
 	return nil

@@ -59,15 +59,19 @@ func clearRecordedRenditions(current, asked *pb.ChannelSettings) {
 	}
 }
 
-// dateRecording notes when recording was turned on, so that a recorder knows which segments it should have.
+// dateRecording notes when recording was turned on or off, so that a recorder knows which segments it should have.
 func (s *state) dateRecording(old, changed *pb.Channel) {
 	recording := changed.Settings.GetRecording()
 	if recording == nil {
 		return
 	}
-	recording.SinceUnixMs = old.GetSettings().GetRecording().GetSinceUnixMs()
-	if recording.GetAutomatic() && !IsRecorded(old.GetSettings()) {
+	was := old.GetSettings().GetRecording()
+	recording.SinceUnixMs, recording.EarlierSinceUnixMs, recording.EarlierUntilUnixMs = was.GetSinceUnixMs(), was.GetEarlierSinceUnixMs(), was.GetEarlierUntilUnixMs()
+	switch {
+	case recording.GetAutomatic() && !was.GetAutomatic():
 		recording.SinceUnixMs = s.now
+	case !recording.GetAutomatic() && was.GetAutomatic():
+		recording.EarlierSinceUnixMs, recording.EarlierUntilUnixMs = recording.SinceUnixMs, s.now
 	}
 }
 

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
 			continue
 		}
-		if record := money.RecordedChannel(name); record != nil && caller.progress[channelOf(record)] == nil {
+		if record := money.RecordedChannel(name); recordedLately(record, date) && caller.progress[channelOf(record)] == nil {
 			channels = append(channels, channelOf(record))
 		}
 	}
@@ -69,9 +70,24 @@ func channelOf(record *pb.Channel) recording.Channel {
 	return recording.Channel{Account: record.GetAccount(), Name: record.GetName(), CreationID: record.GetCreationId()}
 }
 
+// recordedLately reports whether a channel's playlist may have entries that are to be recorded.
+func recordedLately(record *pb.Channel, date int64) bool {
+	setting := record.GetSettings().GetRecording()
+	return setting.GetAutomatic() || date-setting.GetEarlierUntilUnixMs() < time.Minute.Milliseconds()
+}
+
+// clockLagMs allows for a replica's clock being behind the date, so that the last listing before recording was turned off counts.
+const clockLagMs = 750
+
 func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.RecordingSettings, date int64) {
 	feed.Change, feed.Lifetime, feed.BroadcastStart = listed.Change, uint64(listed.Lifetime), uint64(listed.BroadcastStart)
-	feed.RecordedSince = feed.Clock - min(uint64(max(date-setting.GetSinceUnixMs(), 0)), feed.Clock)
+	onClock := func(unixMs int64) uint64 { return feed.Clock - min(uint64(max(date-unixMs, 0)), feed.Clock) }
+	if feed.RecordedSince = math.MaxUint64; setting.GetAutomatic() {
+		feed.RecordedSince = onClock(setting.SinceUnixMs)
+	}
+	if setting.EarlierUntilUnixMs != 0 {
+		feed.EarlierSince, feed.EarlierUntil = onClock(setting.EarlierSinceUnixMs), onClock(setting.EarlierUntilUnixMs)+clockLagMs
+	}
 	feed.Renditions = setting.GetRenditions().GetNames()
 }
 

@@ -66,16 +66,32 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, other := range r.members {
-		if other.Name != name && !other.absent() && other.StoreId != m.StoreId {
-			return money.Refuse(money.Unmet, "recorder %q has another store; all recorders must share one bucket, or one folder", other.Name)
-		}
+	if err := r.checkStore(m); err != nil {
+		return err
 	}
 	if m.heard.Sub(r.lastCall) > warmUp {
 		r.listeningSince = m.heard
 	}
 	if r.members[name], r.lastCall = m, m.heard; m.heard.Sub(r.listeningSince) < warmUp {
 		return errWarmingUp
+	}
+	return nil
+}
+
+// checkStore keeps out a recorder whose store is not the others'. It fills in the store's ID for one that could not read it.
+func (r *Roster) checkStore(m *member) error {
+	for _, other := range r.members {
+		if m.StoreId == "" && other.Store == m.Store {
+			m.StoreId = other.StoreId
+		}
+	}
+	if m.StoreId == "" {
+		return errors.New("no recorder is known to have used this store")
+	}
+	for _, other := range r.members {
+		if other.Name != m.Name && !other.absent() && other.StoreId != m.StoreId {
+			return money.Refuse(money.Unmet, "recorder %q has another store; all recorders must share one bucket, or one folder", other.Name)
+		}
 	}
 	return nil
 }
