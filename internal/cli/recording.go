@@ -100,7 +100,7 @@ func (c recordingExport) Run(ctx context.Context, w io.Writer) error {
 		read := func(ctx context.Context, file string, _ int64) ([]byte, error) {
 			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 			defer cancel()
-			got, err := admin.Recorded.File(ctx, library.FileRequest{Recording: name, Name: file}, func(int) error { return nil })
+			got, err := admin.Recorded.File(ctx, library.FileRequest{Recording: name, Name: file}, library.AnySize)
 			if errors.Is(err, recording.ErrNotFound) {
 				err = fs.ErrNotExist
 			}

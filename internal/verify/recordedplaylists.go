@@ -2,7 +2,6 @@ package verify
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +25,7 @@ const (
 	catchUpLimit = 10 * time.Second
 )
 
-var recordedLines = regexp.MustCompile(`^(#EXT-X-PLAYLIST-TYPE:(EVENT|VOD)|#EXT-X-TARGETDURATION:\d+|#EXT-X-MEDIA-SEQUENCE:0` +
+var recordedLines = regexp.MustCompile(`^(#EXT-X-PLAYLIST-TYPE:(EVENT|VOD)|#EXT-X-(TARGETDURATION|MEDIA-SEQUENCE):\d+` +
 	`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,` + anyLine + `)$`)
 
 func (c *recordingCheck) playlistFile(name string) string {
@@ -76,14 +75,14 @@ func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*m3u8
 	return &media, checkLines(&url.URL{Path: c.playlistFile(rendition)}, text, recordedLines, len(media.Segments))
 }
 
-// listedSegments returns a playlist's, which are as many as the manifest's entries. While a recording grows, it reads again whichever is behind.
-func (c *recordingCheck) listedSegments(ctx context.Context, rendition string) ([]*m3u8.MediaSegment, error) {
+// matchingMedia returns a playlist that lists the same entries as the manifest. While a recording grows, it reads again whichever is behind.
+func (c *recordingCheck) matchingMedia(ctx context.Context, rendition string) (*m3u8.Media, error) {
 	growing := !c.manifest.Ready && !c.now.IsZero()
 	media, err := c.readMedia(ctx, rendition)
 	for began := time.Now(); err == nil; {
 		mismatch := c.compareLength(media)
 		if mismatch == nil {
-			return media.Segments, nil
+			return media, nil
 		}
 		if !growing || time.Since(began) > catchUpLimit {
 			return nil, fmt.Errorf("%s %w", c.playlistFile(rendition), mismatch)
@@ -91,7 +90,7 @@ func (c *recordingCheck) listedSegments(ctx context.Context, rendition string) (
 		if !pace.Sleep(ctx, askAgainAfter) {
 			return nil, ctx.Err()
 		}
-		if len(media.Segments) < len(c.entries) || c.manifest.Ready {
+		if _, end := c.playableRange(); media.MediaSequence+len(media.Segments) < end || c.manifest.Ready {
 			media, err = c.readMedia(ctx, rendition)
 		} else {
 			err = c.readSigned(ctx)
@@ -100,8 +99,22 @@ func (c *recordingCheck) listedSegments(ctx context.Context, rendition string) (
 	return nil, err
 }
 
+// playableRange leaves out the gaps at either end, as playlists do.
+func (c *recordingCheck) playableRange() (first, end int) {
+	for end = len(c.entries); end > 0 && c.entries[end-1].Gap != 0; {
+		end--
+	}
+	for first < end && c.entries[first].Gap != 0 {
+		first++
+	}
+	return first, end
+}
+
 func (c *recordingCheck) compareLength(media *m3u8.Media) error {
-	switch listed, signed := len(media.Segments), len(c.entries); {
+	first, end := c.playableRange()
+	switch listed, signed := len(media.Segments), end-first; {
+	case media.MediaSequence != first:
+		return fmt.Errorf("begins at segment %d, and the recording at %d: segments were dropped or moved", media.MediaSequence, first)
 	case listed < signed:
 		return fmt.Errorf("lists %d segments, and the recorder signed for %d: some were dropped, or it was cut short", listed, signed)
 	case listed > signed:
@@ -116,10 +129,10 @@ func (c *recordingCheck) compareLength(media *m3u8.Media) error {
 func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, rendition string) (expected string, _ error) {
 	e := c.entries[number]
 	has := func(name string) bool { return slices.Contains(e.Renditions, proof.RenditionName(name)) }
-	if c.forChromium && !has(rendition) {
-		rendition = path.Dir(listed.URI)
+	if !has(rendition) && !listed.Gap {
+		rendition = path.Dir(listed.URI) // Another stands in for it.
 	}
-	duration := time.Duration(cmp.Or(e.DurationMs, library.UsualDurationMs)) * time.Millisecond
+	duration := time.Duration(e.DurationMs) * time.Millisecond
 	switch {
 	case listed.Gap && has(rendition):
 		return "", errors.New("it was dropped: the playlist has a gap where the recorder signed for a segment")
@@ -127,7 +140,7 @@ func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, ren
 		return "", errors.New("the playlist has a segment where the recorder signed for none")
 	case listed.Duration.Round(time.Millisecond) != duration:
 		return "", fmt.Errorf("the playlist gives it %v, and the recorder signed for %v: it was moved or altered", listed.Duration, duration)
-	case number > 0 && listed.Discontinuity != (e.Discontinuity || c.forChromium && listed.Gap):
+	case listed.Discontinuity != (e.Discontinuity || c.forChromium && listed.Gap):
 		return "", errors.New("the playlist and the recorder differ on whether it follows a discontinuity")
 	case listed.DateTime != nil && !listed.DateTime.Equal(dateOf(e.Time)):
 		return "", fmt.Errorf("the playlist dates it %s, and the recorder %s", listed.DateTime.Format(time.RFC3339Nano), dateOf(e.Time).Format(time.RFC3339Nano))

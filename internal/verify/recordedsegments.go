@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
@@ -17,23 +16,24 @@ import (
 const segmentsAtOnce = 8
 
 func (c *recordingCheck) checkRendition(ctx context.Context, rendition string) (RecordedRendition, error) {
-	result := RecordedRendition{Name: rendition}
-	segments, err := c.listedSegments(ctx, rendition)
+	media, err := c.matchingMedia(ctx, rendition)
 	if err != nil {
-		return result, err
+		return RecordedRendition{}, err
 	}
+	result := RecordedRendition{Name: rendition, Gaps: len(c.entries) - len(media.Segments)}
 	var mu sync.Mutex
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(segmentsAtOnce)
-	for number := 0; number < len(segments) && running.Err() == nil; number++ {
+	for i := 0; i < len(media.Segments) && running.Err() == nil; i++ {
+		number, listed := media.MediaSequence+i, media.Segments[i]
 		group.Go(func() error {
-			bytes, err := c.checkEntry(running, number, segments[number], rendition)
+			bytes, err := c.checkEntry(running, number, listed, rendition)
 			if err != nil {
 				return fmt.Errorf("%s, segment %d: %w", rendition, number, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if segments[number].Gap {
+			if listed.Gap {
 				result.Gaps++
 			} else if bytes > 0 {
 				result.Segments, result.Bytes = result.Segments+1, result.Bytes+int64(bytes)
@@ -68,12 +68,9 @@ func (c *recordingCheck) checkGap(ctx context.Context, uri, usual string) error 
 	if uri != usual {
 		return fmt.Errorf("it is a gap, but the playlist lists %s", uri)
 	}
-	_, err := c.files(ctx, uri, proof.MaxOutputBytes)
-	if err == nil {
-		return fmt.Errorf("it is a gap, but %s exists, so a player that ignores the tag may play it", uri)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	data, err := c.files.read(ctx, uri, proof.MaxOutputBytes)
+	if err == nil && string(data) != library.GapSegment {
+		return fmt.Errorf("it is a gap, but %s has other bytes than a gap's, which a player that ignores the tag may play", uri)
 	}
 	return err
 }

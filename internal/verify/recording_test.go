@@ -25,7 +25,7 @@ import (
 func filesOf(t *testing.T, store *recording.Store, name library.Recording) verify.Files {
 	client := recordingtest.Serve(t, recordingtest.Handler(library.New(store, store, nil), proof.RoleAdmin))
 	return func(ctx context.Context, file string, _ int64) ([]byte, error) {
-		got, err := client.File(ctx, library.FileRequest{Recording: name, Name: file}, func(int) error { return nil })
+		got, err := client.File(ctx, library.FileRequest{Recording: name, Name: file}, library.AnySize)
 		if errors.Is(err, recording.ErrNotFound) {
 			err = fs.ErrNotExist
 		}
@@ -87,7 +87,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 	w.Write("lds.")
 	want, err := verify.Export(t.Context(), recordingtest.Network, id, filesOf(t, store, w.Name()), whole.folder)
 	require.NoError(t, err)
-	require.Equal(t, verify.RecordedRendition{Name: "240p", Segments: 4, Bytes: 60, Gaps: 3}, want.Renditions[3])
+	require.Equal(t, verify.RecordedRendition{Name: "240p", Segments: 5, Bytes: 75, Gaps: 2}, want.Renditions[3])
 	require.Equal(t, 1, want.Lost)
 	for _, place := range []string{whole.folder, filepath.Join(whole.folder, "index.m3u8"), whole.serve(id)} {
 		got, err := checkRecording(t, place, time.Hour)
@@ -117,6 +117,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 			e.write(file(1), e.read(file(0)))
 		}, "segment 1: .* moved"},
 		"a lost last line":      {func(e exported) { e.replace(list, info+file(6)+"\n", "") }, "cut short"},
+		"a late start":          {func(e exported) { e.replace(list, info+file(0)+"\n", "", "SEQUENCE:0", "SEQUENCE:1") }, "begins at segment 1"},
 		"an early end":          {func(e exported) { e.replace(list, file(1), file(1)+"\n#EXT-X-ENDLIST") }, "cut short"},
 		"a true, earlier copy":  {asItWasEarlier, "cut short"},
 		"a dropped rendition":   {func(e exported) { e.remove(list) }, "480p.m3u8 is missing"},
@@ -148,7 +149,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 
 func TestAnExportOfSeveralPagesGoesOnWhereItStoppedAndSparesOtherFiles(t *testing.T) {
 	store := recordingtest.NewStore(t)
-	w := recordingtest.Begin(t, store, recordingtest.News, 1).Write("s" + strings.Repeat("g", 253)).Write("ssss.")
+	w := recordingtest.Begin(t, store, recordingtest.News, 1).Write("gs" + strings.Repeat("g", 252)).Write("ssssgl.")
 	files, folder := filesOf(t, store, w.Name()), t.TempDir()
 	without := func(broken string) error {
 		_, err := verify.Export(t.Context(), recordingtest.Network, w.Manifest.ID, func(ctx context.Context, name string, limit int64) ([]byte, error) {

@@ -63,20 +63,14 @@ func (f form) suffix() string {
 	return ""
 }
 
-// RenditionForChromium names the smallest picture where only the wanted rendition is missing.
-func RenditionForChromium(listing playlist.Listing, wanted string) string {
-	if find(&playlist.Entry{Listing: listing}, wanted) == nil && wanted != proof.AudioRendition {
-		pictures := slices.DeleteFunc(slices.Clone(listing.Renditions), func(r playlist.Rendition) bool { return r.Height == 0 })
+// appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
+func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte {
+	if find(&entry, rendition) == nil && rendition != proof.AudioRendition {
+		pictures := slices.DeleteFunc(slices.Clone(entry.Renditions), func(r playlist.Rendition) bool { return r.Height == 0 })
 		if len(pictures) > 0 {
-			return slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
+			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
 		}
 	}
-	return wanted
-}
-
-// appendForChromium writes an entry without its date.
-func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte {
-	rendition = RenditionForChromium(entry.Listing, rendition)
 	entry.Time, entry.Discontinuity = 0, entry.Discontinuity || find(&entry, rendition) == nil
 	return appendSegment(b, &entry, rendition, url.PathEscape(rendition))
 }

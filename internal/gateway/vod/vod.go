@@ -146,6 +146,9 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 	case ".ts":
 		expectedBytes = usualSegmentBytes
 	}
+	if isChromiumRendition(r.File) {
+		route.awaitGrowth(ctx, request)
+	}
 	if err := r.AwaitTurn(expectedBytes); err != nil {
 		return err
 	}

@@ -51,6 +51,9 @@ func (c *Client) File(ctx context.Context, r FileRequest, admit func(bytes int) 
 	})
 }
 
+// AnySize admits every file.
+func AnySize(int) error { return nil }
+
 // List returns a channel's recordings, newest first.
 func (c *Client) List(ctx context.Context, r ListRequest) ([]Summary, error) {
 	return call(ctx, c, r.Channel.Name, listCall, r, readJSON[[]Summary])

@@ -72,6 +72,8 @@ func (l *Library) fileAsOf(ctx context.Context, r FileRequest, maxAge time.Durat
 	}
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
+	} else if gapName.MatchString(r.Name) {
+		file.Body = []byte(GapSegment)
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
 		file.Body, file.Hash, err = l.blob(ctx, head, number(m[2]), func(e *recording.Entry) (recording.Blob, bool) {
 			blob, ok := e.Rendition(m[1])

@@ -70,7 +70,7 @@ func (w world) list(channel recording.Channel, after string, limit int) (ids []s
 }
 
 func (w world) read(of library.Recording, name string) ([]byte, error) {
-	file, err := w.admin.File(w.Context(), library.FileRequest{Recording: of, Name: name}, func(int) error { return nil })
+	file, err := w.admin.File(w.Context(), library.FileRequest{Recording: of, Name: name}, library.AnySize)
 	return file.Body, err
 }
 
@@ -83,25 +83,27 @@ func (w world) packs(channel recording.Channel) []string {
 	return files
 }
 
-func TestAPlaylistMarksGapsAndDiscontinuities(t *testing.T) {
+func TestAPlaylistHasGapsOnlyInItsMiddleAndWhereNoRenditionCanStandIn(t *testing.T) {
 	w := newWorld(t)
-	r, file := w.record(news, 1, "dgpd."), recordingtest.SegmentFile
-	const start = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-MEDIA-SEQUENCE:0\n"
-	text, err := w.read(r, "240p.m3u8")
-	require.NoError(t, err)
-	require.Equal(t, start+
-		"#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:00.000Z\n#EXTINF:2.000,\n"+file("240p", 0)+"\n"+
-		"#EXT-X-GAP\n#EXTINF:2.000,\n240p/1-gap.ts\n"+
-		"#EXT-X-GAP\n#EXTINF:2.000,\n240p/2-gap.ts\n"+
-		"#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:06.000Z\n#EXTINF:2.000,\n"+file("240p", 3)+"\n#EXT-X-ENDLIST\n", string(text))
-	text, err = w.read(r, "240p.chromium.m3u8")
-	require.NoError(t, err)
-	require.Equal(t, start+"#EXTINF:2.000,\n"+file("240p", 0)+"\n"+
-		"#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n#EXTINF:2.000,\n240p/1-gap.ts\n"+
-		"#EXTINF:2.000,\n"+file("360p", 2)+"\n"+
-		"#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n"+file("240p", 3)+"\n#EXT-X-ENDLIST\n", string(text))
-
-	for _, name := range []string{"240p/1-gap.ts", "1.proof", "4.proof", "00.proof", "240p/0-00000000.ts", "1080p.m3u8", "0-5.page", "0-999.page", "999999999-1.page", ""} {
+	r, file := w.record(news, 1, "lsgpdgl."), recordingtest.SegmentFile
+	const start = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:VOD\n#EXT-X-MEDIA-SEQUENCE:1\n"
+	for name, want := range map[string]string{
+		"240p.m3u8": start + "#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:02.000Z\n#EXTINF:2.000,\n" + file("240p", 1) + "\n" +
+			"#EXT-X-GAP\n#EXTINF:2.000,\n240p/2-gap.ts\n" +
+			"#EXTINF:2.000,\n" + file("360p", 3) + "\n" +
+			"#EXT-X-DISCONTINUITY\n#EXT-X-PROGRAM-DATE-TIME:2027-01-15T08:00:08.000Z\n#EXTINF:2.000,\n" + file("240p", 4) + "\n#EXT-X-ENDLIST\n",
+		"240p.chromium.m3u8": start + "#EXTINF:2.000,\n" + file("240p", 1) + "\n" +
+			"#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n#EXTINF:2.000,\n240p/2-gap.ts\n" +
+			"#EXTINF:2.000,\n" + file("360p", 3) + "\n" +
+			"#EXT-X-DISCONTINUITY\n#EXTINF:2.000,\n" + file("240p", 4) + "\n#EXT-X-ENDLIST\n",
+		"240p/2-gap.ts": library.GapSegment,
+		"240p/4.ts":     "240p of entry 4",
+	} {
+		text, err := w.read(r, name)
+		require.NoError(t, err)
+		require.Equal(t, want, string(text))
+	}
+	for _, name := range []string{"240p/3.ts", "2.proof", "7.proof", "01.proof", "240p/1-00000000.ts", "1080p.m3u8", "0-8.page", "0-999.page", "999999999-1.page", ""} {
 		_, err := w.read(r, name)
 		require.ErrorIs(t, err, recording.ErrNotFound, name)
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -33,16 +34,20 @@ func IsSegmentFile(name, rendition string, entry int) bool {
 	return m != nil && m[1] == rendition && number(m[2]) == entry
 }
 
-// GapFile is what a playlist lists where there is no segment. No such file exists.
+// GapFile is what a playlist lists where there is no segment. It holds GapSegment.
 func GapFile(rendition string, entry int) string {
 	return fmt.Sprintf("%s/%d-gap.ts", rendition, entry)
 }
+
+// GapSegment is two null packets of MPEG-TS. Players that ignore EXT-X-GAP go on after it, and video.js stops for good at a 404.
+var GapSegment = strings.Repeat("\x47\x1f\xff\x10"+strings.Repeat("\xff", 184), 2)
 
 const numberPattern = `(0|[1-9]\d{0,8})`
 
 var (
 	playlistName = regexp.MustCompile(`^([\w-]+)(\.chromium)?\.m3u8$`)
 	pageName     = regexp.MustCompile(`^` + numberPattern + `-([1-9]\d{0,2})\.page$`)
+	gapName      = regexp.MustCompile(`^[\w-]+/` + numberPattern + `-gap\.ts$`)
 	proofName    = regexp.MustCompile(`^` + numberPattern + `\.proof$`)
 	// A player that reads the signed pages does not know the hash, and leaves it out.
 	segmentName = regexp.MustCompile(`^([\w-]+)/` + numberPattern + `(-[0-9a-f]{8})?\.ts$`)

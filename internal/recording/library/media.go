@@ -1,0 +1,142 @@
+package library
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A gap leaves a live playlist within seconds, but would stop a recording's viewers for good. So a media playlist here
+// neither begins nor ends with one, and where only its own rendition is missing it lists another.
+
+type mediaForm struct {
+	rendition   string
+	forChromium bool
+}
+
+// A pageTextKey names the lines that the entries from first to last, all of one page, add to one playlist.
+type pageTextKey struct {
+	mediaForm
+	page        proof.Hash
+	first, last int
+}
+
+func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form mediaForm) ([][]byte, error) {
+	choices := choicesFor(head.Ladder, form.rendition)
+	if len(choices) == 0 {
+		return nil, errNoFile
+	}
+	first, last, err := l.playableRange(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	firstPage := first / proof.PageEntries
+	texts, err := readAll(ctx, last/proof.PageEntries-firstPage+1, func(ctx context.Context, i int) ([]byte, error) {
+		start := (firstPage + i) * proof.PageEntries
+		key := pageTextKey{form, head.Manifest.Pages[firstPage+i], max(first, start), min(last, start+proof.PageEntries-1)}
+		return l.pageText(ctx, head, key, choices)
+	})
+	kind, end := "EVENT", ""
+	if head.Manifest.Ready {
+		kind, end = "VOD", "#EXT-X-ENDLIST\n"
+	}
+	start := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:%s\n#EXT-X-MEDIA-SEQUENCE:%d\n", kind, first)
+	return slices.Concat([][]byte{start}, texts, [][]byte{[]byte(end)}), err
+}
+
+// choicesFor returns the rendition, and then those that may stand in for it: the lower ones, and then the higher, nearest first.
+func choicesFor(ladder []proof.Profile, rendition string) []string {
+	var names []string
+	for _, rung := range ladder {
+		if (rung.Name == proof.AudioRendition) == (rendition == proof.AudioRendition) {
+			names = append(names, rung.Name)
+		}
+	}
+	i := slices.Index(names, rendition)
+	if i < 0 {
+		return nil
+	}
+	slices.Reverse(names[:i])
+	return slices.Concat(names[i:], names[:i])
+}
+
+// playableRange returns the numbers of the first and the last entry that are not gaps.
+func (l *Library) playableRange(ctx context.Context, head *recording.Head) (first, last int, err error) {
+	if first, err = l.findPlayable(ctx, head, 0, 1); err == nil {
+		last, err = l.findPlayable(ctx, head, int(head.Manifest.Entries)-1, -1)
+	}
+	return first, last, err
+}
+
+func (l *Library) findPlayable(ctx context.Context, head *recording.Head, from, step int) (_ int, err error) {
+	var entries []recording.Entry
+	for n, page := from, -1; n >= 0 && n < int(head.Manifest.Entries); n += step {
+		if n/proof.PageEntries != page {
+			page = n / proof.PageEntries
+			if entries, err = l.page(ctx, head, page); err != nil {
+				return 0, err
+			}
+		}
+		if entries[n%proof.PageEntries].Gap == 0 {
+			return n, nil
+		}
+	}
+	return 0, errNoFile
+}
+
+func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTextKey, choices []string) ([]byte, error) {
+	if text, ok := l.pageTexts.Get(key); ok {
+		return text, nil
+	}
+	entries, err := l.readPage(ctx, head, key.first/proof.PageEntries)
+	if err != nil {
+		return nil, err
+	}
+	text := renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium)
+	if final := len(entries) == proof.PageEntries || head.Manifest.Ready; final {
+		l.pageTexts.Add(key, text)
+	}
+	return text, nil
+}
+
+// renderEntries writes a date only where a player could not work it out from the durations.
+func renderEntries(entries []recording.Entry, first int, choices []string, forChromium bool) (text []byte) {
+	var impliedDate uint64
+	for i := range entries {
+		e := &entries[i]
+		listed := choose(e.Listing, choices)
+		if e.Discontinuity || forChromium && listed == nil {
+			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+		}
+		if date := e.Listing.Time; !forChromium && date != 0 && (date != impliedDate || e.Discontinuity) {
+			text = time.UnixMilli(int64(date)).UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
+		}
+		file := GapFile(choices[0], first+i)
+		if listed == nil {
+			text = append(text, "#EXT-X-GAP\n"...)
+		} else {
+			file = SegmentFile(listed.Name, first+i, listed.Hash)
+		}
+		text = fmt.Appendf(text, "#EXTINF:%d.%03d,\n%s\n", e.DurationMs/1000, e.DurationMs%1000, file)
+		impliedDate = e.Listing.Time + uint64(e.DurationMs)
+	}
+	return text
+}
+
+// choose returns the first choice that a segment has, or nil. A source in HEVC stands in for no other, since a player may not decode it.
+func choose(listing playlist.Listing, choices []string) *playlist.Rendition {
+	for _, name := range choices {
+		for i, r := range listing.Renditions {
+			if r.Name == name && (name == choices[0] || !strings.Contains(r.Codecs, "hvc1")) {
+				return &listing.Renditions[i]
+			}
+		}
+	}
+	return nil
+}
