@@ -26,6 +26,16 @@ type brokenBuild struct {
 const accepted = "s.checker.accept(j) {\n"
 
 var brokenBuilds = []brokenBuild{{
+	"P13 an ingest process keeps a channel at one gateway, and drops its encoder when that fails", "on-air",
+	[]string{"P13, an encoder stays connected to a living ingest process", "P13, nodes that restart in turn cost its stream no frame"},
+	[]mutant.Edit{
+		{File: "internal/ingest/gatelink/routes.go", Old: "slices.Concat(near, far)", New: "slices.Concat(near, far)[:1]"},
+		{File: "internal/publisher/failover.go", Old: "case !errors.Is(err, ingest.ErrUnavailable):", New: "case true:"},
+		{File: "internal/ingest/flight.go", Old: "case !errors.Is(err, ErrUnavailable):", New: "case true:"},
+		// So that the encoder has sent all of the segment before it is dropped.
+		{File: "internal/ingest/flight.go", Old: "case f.fatal(err):", New: "case true:"},
+	},
+}, {
 	"P1 a gateway serves the playlist before the last; P6 a book takes nothing from the deposit, and pays short", "base",
 	[]string{"P1, no read shows less than an earlier one", "P6, prizes are in escrow, and money is conserved", "P6, a valid win is paid in full"},
 	[]mutant.Edit{
@@ -206,7 +216,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-		"paid-gaps": "", "fund-drain": "", "private": "P12", "verdict-passed-on": "P7",
+		"paid-gaps": "", "fund-drain": "", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

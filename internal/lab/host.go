@@ -136,6 +136,9 @@ func (h *Host) start(ctx context.Context) error {
 	if err := cluster.Start(ctx, h.local(slices.Concat(h.Cluster.Gateways, h.Cluster.Recorders))...); err != nil {
 		return err
 	}
+	if err := cluster.Start(ctx, h.Cluster.Ingests...); err != nil {
+		return err
+	}
 	slog.Info("the ledger and the gateways are ready", "took", time.Since(began).Round(time.Millisecond))
 
 	if err := h.startWorkers(ctx); err != nil {

@@ -76,7 +76,7 @@ func (h *Host) profile(ctx context.Context) error {
 	}
 	first := func(nodes []*cluster.Node) []*cluster.Node { return nodes[:min(1, len(nodes))] }
 	var downloads sync.WaitGroup
-	for _, n := range slices.Concat(first(h.local(h.Cluster.Gateways)), h.local(h.Cluster.Ledgers), first(h.Cluster.Recorders), first(h.local(h.Cluster.Workers))) {
+	for _, n := range slices.Concat(first(h.local(h.Cluster.Gateways)), first(h.Cluster.Ingests), h.local(h.Cluster.Ledgers), first(h.Cluster.Recorders), first(h.local(h.Cluster.Workers))) {
 		downloads.Go(func() {
 			for _, file := range [][2]string{
 				{fmt.Sprint("/debug/pprof/profile?seconds=", int(length.Seconds())), ".cpu.pprof"},

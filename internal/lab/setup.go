@@ -62,7 +62,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	}
 	n := plan.Network
 	spec := cluster.Spec{
-		Ledgers: n.Ledgers, Gateways: n.Gateways, Recorders: n.Recorders, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
+		Ledgers: n.Ledgers, Gateways: n.Gateways, Ingests: n.Ingests, Recorders: n.Recorders, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
 		PlaylistGroups: n.PlaylistGroups, Rules: rules,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
 	}

@@ -85,7 +85,7 @@ func (s *service) versions() *pb.Versions {
 		b := builds[h]
 		reply.Nodes = append(reply.Nodes, &pb.Versions_Node{
 			Role: h.role.String(), Name: h.name, Knows: b.Knows, Release: b.Release, Connected: b.Connected, Mismatched: b.Mismatched,
-			MayLag: h.role.String() == "ingest",
+			MayLag: h.role == proof.RoleIngest,
 		})
 	}
 	return reply

@@ -37,6 +37,15 @@ func (a *audience) newEncoder(c *scenario.Channel, owner *identity.Identity) *en
 	}
 }
 
+// wayIn returns the node that the encoder connects to.
+func (e *encoder) wayIn() *cluster.Node {
+	ingests, p := e.Cluster.Ingests, e.channel.Protocol
+	if len(ingests) > 0 && (p == scenario.RTMP || p == scenario.SRT) {
+		return ingests[e.channel.Index%len(ingests)]
+	}
+	return e.Cluster.Gateways[e.gateway]
+}
+
 // run plays each broadcast, and has the observer follow it.
 func (e *encoder) run(ctx context.Context) {
 	var readers []*observer
@@ -74,6 +83,9 @@ func (e *encoder) send(ctx context.Context, due record.Time) {
 		e.out, err = e.connect(ctx)
 	}
 	if err == nil {
+		if to := e.wayIn(); to.Role == cluster.Ingest {
+			capture.Ingest = to.Name
+		}
 		write := e.out.begin(frames, e.Clock.At(due+watchFor))
 		for i := 0; err == nil && i < len(frames); i++ {
 			captured := due - footage.Duration(frames[len(frames)-1].DTS-frames[i].DTS)

@@ -38,12 +38,12 @@ type output interface {
 }
 
 func (e *encoder) connect(ctx context.Context) (output, error) {
-	gateway, gateways := e.Cluster.Gateways[e.gateway], e.urlsFrom(e.gateway)
+	node, gateways := e.wayIn(), e.urlsFrom(e.gateway)
 	switch e.channel.Protocol {
 	case scenario.RTMP:
-		return dialRTMP(ctx, e.gateways[e.gateway].dialer, gateway.RTMPURL(e.key), e.stream.Clip)
+		return dialRTMP(ctx, e.gateways[e.gateway].dialer, node.RTMPURL(e.key), e.stream.Clip)
 	case scenario.SRT:
-		return dialSRT(gateway.SRTURL(e.key))
+		return dialSRT(node.SRTURL(e.key))
 	case scenario.Upload:
 		return &uploads{client: e.push, gateways: gateways, key: e.key}, nil
 	default:

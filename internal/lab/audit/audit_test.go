@@ -291,7 +291,7 @@ func TestEvidenceIsBoundedAndEveryCaseIsCounted(t *testing.T) {
 	result := w.audit(t)
 	assert.Len(t, result.Violations, maxEvidence)
 	assert.Equal(t, Tally{"P1", rules[neverLess].text, 3 * maxEvidence, 3 * maxEvidence, 0}, result.Rules[neverLess])
-	assert.Len(t, result.Promises(), 12)
+	assert.Len(t, result.Promises(), 13)
 }
 
 func TestARecordOfAnotherRunIsRefused(t *testing.T) {

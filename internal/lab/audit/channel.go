@@ -24,6 +24,8 @@ type channel struct {
 	offered  []*record.Segment
 	proofs   []*record.Proof
 	recorded []*record.Recorded
+	// captures has what an encoder of real video sent.
+	captures []*record.Capture
 }
 
 // A slot is one position. It has several segments if a new broadcast took it over.
@@ -104,6 +106,9 @@ func (a *audit) checkChannels(dir string) error {
 			of(e.Channel).recorded = append(of(e.Channel).recorded, e)
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)
+		case *record.Capture:
+			c := of(e.Channel)
+			c.captures = append(c.captures, e)
 		case *record.Intrusion:
 			of(e.Channel).checkIntrusion(e)
 		case *record.Fetch:
@@ -165,6 +170,7 @@ func (c *channel) check() error {
 	c.checkProofs()
 	c.checkFailures()
 	c.checkDeaths()
+	c.checkOnAir(slots)
 	c.checkRecordings(slots)
 	return nil
 }

@@ -97,6 +97,8 @@ func (a *audit) sortFile(path string) error {
 		switch e := e.(type) {
 		case *record.Segment:
 			ofChannel(e.Channel, true, e)
+		case *record.Capture:
+			ofChannel(e.Channel, true, e)
 		case *record.Intrusion:
 			ofRequest(&e.Request, e)
 		case *record.Examination:

@@ -59,6 +59,8 @@ const (
 	recordingVerifies
 	tokenNeeded
 	tokenJudged
+	staysConnected
+	restartIsSeamless
 	ruleCount
 )
 
@@ -109,6 +111,8 @@ var rules = [ruleCount]struct{ promise, text string }{
 	recordingVerifies: {"P11", "a recording's manifest and proofs verify"},
 	tokenNeeded:       {"P12", "what was listed in private is not served without a token"},
 	tokenJudged:       {"P12", "no expired, forged, revoked or foreign token opens it"},
+	staysConnected:    {"P13", "an encoder stays connected to a living ingest process"},
+	restartIsSeamless: {"P13", "nodes that restart in turn cost its stream no frame"},
 }
 
 // maxEvidence is how many violations of one rule are described.

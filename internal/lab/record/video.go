@@ -19,6 +19,8 @@ type Capture struct {
 	// Lag is as in Segment.
 	Lag   Time
 	Error string
+	// Ingest names the ingest process that the encoder was connected to when it began to write, if any.
+	Ingest string
 }
 
 // Fields implements canon.Value.
@@ -27,6 +29,7 @@ func (e *Capture) Fields(c *canon.Codec) {
 	canon.U64(c, &e.Index)
 	times(c, &e.Due, &e.Began, &e.Sent, &e.Lag)
 	c.String(&e.Error)
+	c.String(&e.Ingest)
 }
 
 // A Source is real video that a worker or referee was sent. Its bytes are in the file that SourceFile names.

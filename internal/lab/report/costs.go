@@ -25,6 +25,8 @@ type Costs struct {
 	RecorderPeakRSSMB      Number `json:"recorder_peak_rss_mb"`
 	WorkerCores            Number `json:"worker_cores"`
 	AudienceCores          Number `json:"audience_cores"`
+	IngestCores            Number `json:"ingest_cores"`
+	IngestPeakRSSMB        Number `json:"ingest_peak_rss_mb"`
 	// RSSMB has the largest node of each role, in each tenth of the run.
 	RSSMB map[string][]Number `json:"rss_mb"`
 }
@@ -51,6 +53,7 @@ func (f *facts) costs(wholeSegments, jobs int) Costs {
 	c.GatewayCPUS, c.LedgerCPUS = ratio(gateway, time.Second), ratio(ledger, time.Second)
 	c.GatewayCores, c.LedgerCores = ratio(gateway, f.plan.Duration), ratio(ledger, f.plan.Duration)
 	c.WorkerCores, c.AudienceCores = ratio(cpu["worker"], f.plan.Duration), ratio(cpu["audience"], f.plan.Duration)
+	c.IngestCores, c.IngestPeakRSSMB = ratio(cpu["ingest"], f.plan.Duration), Number(peak["ingest"]/mb)
 	c.GatewayPeakRSSMB, c.LedgerPeakRSSMB = Number(peak[scenario.RoleGateway]/mb), Number(peak[scenario.RoleLedger]/mb)
 	c.RecorderCores, c.RecorderPeakRSSMB = ratio(cpu[scenario.RoleRecorder], f.plan.Duration), Number(peak[scenario.RoleRecorder]/mb)
 	c.GatewayUsPerJob, c.LedgerUsPerJob = ratio(gateway.Microseconds(), jobs), ratio(ledger.Microseconds(), jobs)

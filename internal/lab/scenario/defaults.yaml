@@ -13,6 +13,7 @@ merged_segments: 40000   # With several hosts, the most segments whose events ar
 
 network:
   gateways: 3
+  ingests: 0             # With any, RTMP and SRT encoders connect to these, and not to gateways.
   ledgers: 3
   playlist_groups: 4
   referees: 1

@@ -42,6 +42,7 @@ type Scenario struct {
 // Network is the system under test.
 type Network struct {
 	Gateways       int `yaml:"gateways"`
+	Ingests        int `yaml:"ingests"`
 	Ledgers        int `yaml:"ledgers"`
 	PlaylistGroups int `yaml:"playlist_groups"`
 	Referees       int `yaml:"referees"`
