@@ -234,7 +234,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		case why != purposeCheck && s.reservedFrom(seg, w):
 			score++
 		case used+added > 1: // Its score says so, and it uses up no choice.
-		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
+		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w),
+			why == purposeCheck && seg.halfIn() && slices.ContainsFunc(w.attempts, (*attempt).startedLate):
 			// Others' boasts can make a worker look slow.
 			if slowChecks++; why == purposeCheck && slowChecks > fewChoices {
 				return w, some
@@ -251,6 +252,10 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 	}
 	return best, taken
 }
+
+// startedLate reports whether an attempt began with half of its segment or more. Two such slow each other down.
+// Unlike catchingUp, it does not end on the worker's word.
+func (a *attempt) startedLate() bool { return a.chunks[0].toMs >= a.seg.Header.NominalMs/2 }
 
 // score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
 // One that overstates its credit or its speed wins no more than the draws that it is in.
