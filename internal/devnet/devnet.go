@@ -100,6 +100,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	}
 	if o.Demo {
 		background.Go(func() { broadcast(ctx, c, account) })
+		background.Go(func() { boundDemoRecordings(ctx, c) })
 		if err := onAir(starting, c, lastRun.Next); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 )
@@ -19,9 +20,10 @@ const (
 // register fills a new ledger. Once that has succeeded it is never done again,
 // which would undo what the user has changed since.
 func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account, err error) {
+	recorded := &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true)}}
 	account = &cluster.Account{
 		Name: demoAccount, Deposit: 1_000_000_000, Reserve: 100_000_000,
-		Channels: []cluster.Channel{{Name: demoChannel}, {Name: ownChannel}},
+		Channels: []cluster.Channel{{Name: demoChannel, Settings: recorded}, {Name: ownChannel}},
 	}
 	mark := filepath.Join(string(c.Folder), "registered")
 	if _, err := os.Stat(mark); err == nil {
