@@ -2,7 +2,7 @@
 //
 // A gateway's copy of the channels and signing keys may be behind. So each change to who may watch is also committed to the
 // channel's playlist, before its caller is answered, and a token is judged only by a copy that has reached the playlist's last one.
-// No clock takes part, but for the token's expiry.
+// No clock takes part, but for the token's expiry. See journal/decisions/viewers/private-playback.md.
 package playauth
 
 import (
