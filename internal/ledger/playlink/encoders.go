@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
 )
 
@@ -98,4 +99,18 @@ func (g *hosted) takeReports(conn *transport.Conn, r ref) error {
 		return err
 	}
 	return conn.Send(kindAirStatuses, &r, answer)
+}
+
+// lostHolder returns the clock of a gateway that is gone, and whose segment a standby's Start would have to wait behind, or 0.
+func (g *hosted) lostHolder(cmd *pb.Command) uint64 {
+	if playlist.SwitchOf(cmd.GetStart().GetSender().GetSwitch()).Reason != playlist.Failover {
+		return 0
+	}
+	g.mu.Lock()
+	holder := g.machine.FirstHolder(cmd.Channel)
+	g.mu.Unlock()
+	if holder == 0 || !g.server.gone(holder) {
+		return 0
+	}
+	return holder
 }

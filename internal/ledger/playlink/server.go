@@ -318,7 +318,7 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):
 		return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", cmd.Channel, g.id)
 	default:
-		cmd.Displaces = 0 // Only the leader says so.
+		cmd.Displaces = g.lostHolder(cmd) // Only the leader says so.
 		g.proposer.submit(from, cmd)
 	}
 	return nil

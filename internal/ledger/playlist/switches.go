@@ -42,5 +42,19 @@ func (ch *channel) admitStandby(now Time, cmd *start) Refusal {
 		return ErrFenced
 	}
 	ch.senders.setNewest(now, cmd)
+	// A gateway has died with the encoder's process. Nobody will send its segments again, so the playlist need not wait for their deadlines.
+	for i := range ch.pending {
+		if s := &ch.pending[i]; s.opened() && s.holder == cmd.Displaces && s.holder != 0 {
+			ch.gap(now, i)
+		}
+	}
+	return 0
+}
+
+// FirstHolder returns the clock of the gateway that a channel's playlist waits for, or 0.
+func (m *Machine) FirstHolder(channel string) uint64 {
+	if ch := m.channels[channel]; ch != nil && len(ch.pending) > 0 {
+		return ch.pending[0].holder
+	}
 	return 0
 }
