@@ -19,10 +19,21 @@ type Mark struct {
 // Tag implements Statement.
 func (*Mark) Tag() string { return "tombola/mark/1" }
 
-// Fields implements canon.Value.
+// Fields implements canon.Value. Unlike a Source, a mark leaves no field out, so a referee has all that a worker had.
 func (m *Mark) Fields(c *canon.Codec) {
+	c.String(&m.Channel)
+	canon.U64(c, &m.Broadcast)
+	canon.U64(c, &m.Position)
+	canon.U64(c, &m.Time)
+	canon.U32(c, &m.LeadIn)
+	canon.U32(c, &m.FrameRate)
+	canon.U8(c, &m.KeyframeShare)
+	c.Bool(&m.Discontinuity)
 	canon.U32(c, &m.Bytes)
-	m.Source.Fields(c)
+	m.Hash.Fields(c)
+	canon.U32(c, &m.Frames)
+	canon.U32(c, &m.DurationMs)
+	c.Fixed(m.Signature[:])
 }
 
 // Mark returns the unsigned mark of the segment's first bytes, given the frames and the ms that they are sure to keep.

@@ -42,7 +42,15 @@ func TestEveryByteOfAPartMatters(t *testing.T) {
 // Players in other languages depend on these bytes. A change here needs a new version.
 func TestThePartFormatIsFrozen(t *testing.T) {
 	cases := prooftest.PartCases()
-	require.Equal(t, "40abda0cf8b2b2d1ed46c8feb6bb432fe4563bd03e7922c6ace65f86ca357e91", proof.Sum(slices.Concat(cases[0].Served, cases[1].Served, cases[2].Served)).String())
+	require.Equal(t, "b3e3ec84c3c2e5fc94e9cfcd935d29f7bf9d637ed9591c0f64b7bb4ccb54826a", proof.Sum(slices.Concat(cases[0].Served, cases[1].Served, cases[2].Served)).String())
+}
+
+// A worker knows the header, and a referee only the mark. A Source without a time would leave out two of these fields.
+func TestAMarkKeepsAllOfItsHeaderThatShapesAnOutput(t *testing.T) {
+	header := proof.Header{Channel: "news", LeadIn: 3, FrameRate: 30_000, KeyframeShare: 50}
+	mark, got := header.Mark(188, proof.Hash{1}, 11, 333), new(proof.Mark)
+	require.NoError(t, canon.Unmarshal(canon.Marshal(mark), got))
+	require.Equal(t, mark, got)
 }
 
 func TestParseInputTakesOnlyWhatTheJobNames(t *testing.T) {

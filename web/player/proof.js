@@ -122,7 +122,21 @@ class StatementReader extends Reader {
   }
 
   mark() {
-    return this.statement("mark", () => ({ bytes: this.uint(4), ...readSource(this), version: 1 }));
+    return this.statement("mark", () => ({
+      channel: this.string(),
+      broadcast: this.u64(),
+      position: this.u64(),
+      time: this.u64(),
+      leadIn: this.uint(4),
+      frameRate: this.uint(4),
+      keyframeShare: this.uint(1),
+      discontinuity: this.bool(),
+      bytes: this.uint(4),
+      hash: this.id(),
+      frames: this.uint(4),
+      durationMs: this.uint(4),
+      version: 1,
+    }));
   }
 
   receipt() {

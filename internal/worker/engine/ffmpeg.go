@@ -107,6 +107,8 @@ type ffmpegEncoder struct {
 	ended       bool
 	turn        turns.Job
 	tracks      []track
+	// vouched says that the build was still the same when the first picture came out.
+	vouched bool
 	// milestones are those that have not been reached. newest is the last that was set, and finishedMs that of the last reached.
 	milestones []milestone
 	newest     milestone
@@ -158,6 +160,9 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	if err != nil {
 		return 0, false, err
 	}
+	if err := e.vouchForParts(outputs[0].InParts, encoded); err != nil {
+		return 0, false, err
+	}
 	// An ffmpeg that is interrupted also says that it has finished, so its exit is waited for unless every frame is there.
 	done := exited || saidAll && e.ended && e.hasAll(source, outputs, encoded)
 	least := maxEncoded
@@ -188,6 +193,15 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		e.ffmpeg.turns.Idle(&e.turn)
 	}
 	return e.finishedMs, done, nil
+}
+
+// vouchForParts asks once more when the processes have loaded their files, because parts are signed before the run ends.
+func (e *ffmpegEncoder) vouchForParts(inParts bool, encoded [][]mpegts.Frame) error {
+	if !inParts || e.vouched || !slices.ContainsFunc(encoded, func(frames []mpegts.Frame) bool { return len(frames) > 0 }) {
+		return nil
+	}
+	e.vouched = true
+	return e.vouch()
 }
 
 func (e *ffmpegEncoder) hasAll(source *arrival, outputs []output, encoded [][]mpegts.Frame) bool {

@@ -43,7 +43,7 @@ func RunToMark(ctx context.Context, engine Engine, part *validate.Part, profile 
 	defer stop(nil)
 	var renditions []Rendition
 	for _, p := range append([]proof.Profile{profile}, beside...) {
-		renditions = append(renditions, Rendition{Ctx: ctx, Profile: p, Done: func(_ []byte, err error) { stop(err) }})
+		renditions = append(renditions, Rendition{Ctx: ctx, Profile: p, InParts: true, Done: func(_ []byte, err error) { stop(err) }})
 	}
 	source, made := &part.Expect.Source, make(chan []byte, 1)
 	transcoder := engine.Start(new(source.Header()), renditions, func(_ uint32, outputs [][]byte) {

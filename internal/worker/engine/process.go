@@ -123,6 +123,7 @@ func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.Canc
 	// The child is killed when the thread that started it ends, so that thread must outlive it.
 	// It stays locked, so that it ends with this function: no other goroutine may run in its sandbox.
 	runtime.LockOSThread()
+	blockStopSignals()
 	if f.sandbox != nil {
 		if err := f.sandbox.enter(); err != nil {
 			started <- fmt.Errorf("enter ffmpeg's sandbox: %w", err)
@@ -136,7 +137,7 @@ func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.Canc
 	}
 	p.pid = cmd.Process.Pid
 	started <- nil
-	if p.readLog(io.LimitReader(log, maxLogBytes+1)); len(p.log) > maxLogBytes {
+	if p.readLog(io.LimitReader(log, maxLogBytes+1), kill); len(p.log) > maxLogBytes {
 		kill(fmt.Errorf("%w: ffmpeg wrote more than %d bytes of errors for it", ErrBadSource, maxLogBytes))
 	}
 	log.Close()
@@ -153,11 +154,19 @@ func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.Canc
 }
 
 // readLog returns at the log's end. Before that, it may find that the process has finished.
-func (p *process) readLog(log io.Reader) {
-	for buffer := make([]byte, 4096); ; {
+// A run that lacks memory is ended at once: it would go on with wrong pictures, and its parts are signed as they come.
+func (p *process) readLog(log io.Reader, kill context.CancelCauseFunc) {
+	for buffer, judged := make([]byte, 4096), 0; ; {
 		n, err := log.Read(buffer)
 		if p.log = append(p.log, buffer[:n]...); err != nil {
 			return
+		}
+		newLines := p.log[judged : bytes.LastIndexByte(p.log, '\n')+1]
+		judged += len(newLines)
+		for _, line := range complaints(newLines) {
+			if shortageLine.Match(line) {
+				kill(fmt.Errorf("ffmpeg reported an error: %.200q", line))
+			}
 		}
 		if !p.sound && bytes.HasSuffix(p.log, []byte(lastReportLine)) && len(complaints(reportLines.ReplaceAll(p.log, nil))) == 0 {
 			p.note(cpuTime(p.pid))

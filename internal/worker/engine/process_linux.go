@@ -15,6 +15,14 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
+// blockStopSignals keeps the signals that ask for a stop from the processes that this thread starts. ffmpeg would answer
+// one by flushing pictures out of turn, which could be signed as a part before its exit is seen.
+func blockStopSignals() {
+	var signals unix.Sigset_t
+	signals.Val[0] = 1<<(unix.SIGINT-1) | 1<<(unix.SIGQUIT-1) | 1<<(unix.SIGTERM-1) | 1<<(unix.SIGXCPU-1)
+	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &signals, nil) // It fails only for a bad argument.
+}
+
 // dataPipe is a pair of sockets. They carry raw pictures for less CPU than a pipe, which takes a lock for each page, and hold more.
 // Go does not poll them, so a write wakes nobody.
 func dataPipe() (r, w *os.File, err error) {

@@ -12,6 +12,8 @@ import (
 // childAttributes has nothing to set here: an orphaned ffmpeg ends when it finds its pipes closed.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
+func blockStopSignals() {}
+
 func dataPipe() (r, w *os.File, err error) { return os.Pipe() }
 
 // confine does nothing, since only Linux can set the limits of another process.
