@@ -39,7 +39,7 @@ func (s story) shortOrLong(longest time.Duration) time.Duration {
 var storeFaults = []storeFault{{}, {down: true}, {full: true}, {hung: true}, {errors: 0.5}, {delay: 8 * time.Second}, {delay: 40 * time.Second}}
 
 func (s story) breakStore(longest time.Duration) {
-	fault, length := storeFaults[s.random.IntN(len(storeFaults))], s.shortOrLong(longest)
+	fault, length := storeFaults[s.random.IntN(len(storeFaults))], max(s.upTo(longest), s.upTo(longest))
 	s.t.Logf("%v: store %+v for %v", time.Now(), fault, length)
 	s.store.set(fault)
 	time.Sleep(length)
@@ -147,10 +147,15 @@ func tell(t *testing.T, faults func(story), check func(w *world, channels []stri
 
 func TestNothingIsLostWhileTheStoreIsDownAndOneRecorderFails(t *testing.T) {
 	tell(t, func(s story) {
-		for range 3 {
+		for range 2 {
+			victim, _ := s.owner()
 			s.together(
 				func(s story) { s.breakStore(10 * time.Minute) },
-				func(s story) { s.breakRecorder(s.nodes[s.random.IntN(len(s.nodes))], false) },
+				func(s story) {
+					time.Sleep(s.upTo(5 * time.Minute))
+					s.breakRecorder(victim, false)
+					s.breakRecorder(victim, false)
+				},
 				story.breakOthers,
 			)
 			time.Sleep(2 * time.Minute)

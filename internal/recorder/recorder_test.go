@@ -116,6 +116,28 @@ func TestBothDisksHoldTenMinutesOfOutageAndTheStoreIsNotHammered(t *testing.T) {
 	})
 }
 
+func TestARecorderThatHasTheOnlyCopyIsWaitedFor(t *testing.T) {
+	for name, length := range map[string]time.Duration{"at the end": time.Minute, "in the middle": 4 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(t *testing.T, w *world) {
+				w.during(length, func() {
+					time.Sleep(20 * time.Second)
+					w.store.set(storeFault{down: true})
+					w.nodes[0].kill()
+					time.Sleep(90 * time.Second)
+					w.nodes[0].start()
+					w.nodes[1].kill()
+					w.store.set(storeFault{})
+					time.Sleep(4 * time.Minute)
+					w.nodes[1].start()
+				})
+				w.requireWhole("a")
+				require.Len(t, w.recordings("a"), 1)
+			})
+		})
+	}
+}
+
 func TestADamagedSpoolIsMadeUpForByTheOther(t *testing.T) {
 	inWorld(t, 2, func(t *testing.T, w *world) {
 		w.store.set(storeFault{down: true})
