@@ -68,8 +68,9 @@ type Recorder struct {
 	// mu also guards every channel, and the state of every segment.
 	mu       sync.Mutex
 	channels map[recording.Channel]*channel
-	// recorders and fed are from the last feed.
+	// recorders, date and fed are from the last feed.
 	recorders []*v1.Recorder
+	date      uint64
 	fed       time.Time
 	writes    int
 	health    health
@@ -105,7 +106,7 @@ func (r *Recorder) Apply(feed *v1.Feed) error {
 	if r.life.Err() != nil {
 		return nil
 	}
-	r.recorders, r.fed = feed.Recorders, time.Now()
+	r.recorders, r.date, r.fed = feed.Recorders, uint64(feed.UnixMs), time.Now()
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
 		added, err := c.apply(feed.RestoreEpoch, one)

@@ -61,6 +61,7 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 		require.Equal(t, ladder, r.Ladder)
 		require.EqualValues(t, 20*60_000, r.DurationMs)
 		require.Equal(t, r.DurationMs, r.Ended-r.Started)
+		require.InDelta(t, times[len(times)-1].UnixMilli(), r.Written, 1000)
 		time.Sleep(2 * time.Minute)
 		for _, n := range w.nodes {
 			require.Empty(t, n.Progress(), "a channel that is off air is forgotten")

@@ -50,7 +50,7 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 		return 0, err
 	}
 	r.mu.Lock()
-	tip, announced, maxBytes := c.tip, c.announced, int64(maxPackBytes)
+	tip, maxBytes := c.tip, int64(maxPackBytes)
 	if c.failures > 1 {
 		maxBytes = 1 // A store that keeps failing is tried with one segment.
 	}
@@ -65,11 +65,7 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 			return 0, err
 		}
 	}
-	draft := tip.Draft()
-	if announced.ref == tip.Ref {
-		draft.NoteAnnounced(announced.count)
-	}
-	pack, err := r.writePack(ctx, draft, p)
+	pack, err := r.writePack(ctx, r.draft(c, tip), p)
 	if errors.Is(err, errSpoolLost) {
 		return tickInterval, nil // The next plan does without those segments.
 	} else if err != nil {
@@ -107,6 +103,16 @@ func (r *Recorder) begin(ctx context.Context, channel recording.Channel, last *r
 		ref.Number = last.Ref.Number + 1
 	}
 	return recording.Begin(ref, private), r.Store.MarkLive(ctx, ref)
+}
+
+func (r *Recorder) draft(c *channel, tip recording.Tip) *recording.Draft {
+	draft := tip.Draft()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if draft.NoteDate(r.date); c.announced.ref == tip.Ref {
+		draft.NoteAnnounced(c.announced.count)
+	}
+	return draft
 }
 
 var errSpoolLost = errors.New("the spool has lost a segment")

@@ -46,6 +46,9 @@ func (t Tip) Preview() *Draft {
 // NoteAnnounced records that events have been sent for that many lost gaps.
 func (d *Draft) NoteAnnounced(gaps uint32) { d.head.AnnouncedGaps = max(d.head.AnnouncedGaps, gaps) }
 
+// NoteDate records the ledger's, in Unix ms.
+func (d *Draft) NoteDate(date uint64) { d.head.Written = max(d.head.Written, date) }
+
 // Add appends an entry that was listed at that time. blobs has its proof and its renditions, which the draft keeps.
 func (d *Draft) Add(e Entry, listed playlist.Time, blobs map[proof.Hash][]byte) {
 	h := &d.head

@@ -160,6 +160,8 @@ type Head struct {
 	LastListed playlist.Time
 	// AnnouncedGaps counts the LostGaps for which an event is known to have been sent.
 	AnnouncedGaps uint32
+	// Written is the ledger's date when the pack was made, in Unix ms. Started and Ended follow the broadcaster's clock, which may be wrong.
+	Written uint64
 
 	// pagesAtHand has the newest pages, by index, if the head was made here.
 	pagesAtHand map[int][]Entry

@@ -547,7 +547,9 @@ type Feed struct {
 	Revoked      []*Holder   `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	Recorders    []*Recorder `protobuf:"bytes,4,rep,name=recorders,proto3" json:"recorders,omitempty"`
 	// Those in the request's progress, and the recorder's share of those that are recorded and have been on air lately.
-	Channels      []*ChannelFeed `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
+	Channels []*ChannelFeed `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
+	// The ledger's date.
+	UnixMs        int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *Feed) GetChannels() []*ChannelFeed {
 		return x.Channels
 	}
 	return nil
+}
+
+func (x *Feed) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // Times are ms on the clock of the channel's playlist group.
@@ -890,13 +899,14 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
-	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\"\xf3\x01\n" +
+	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\"\x8c\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x122\n" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
-	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\"\xa0\x04\n" +
+	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\xa0\x04\n" +
 	"\vChannelFeed\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x120\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x1c.tombola.v1.ChannelFeed.DutyR\x04duty\x12\x14\n" +

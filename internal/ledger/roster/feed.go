@@ -39,7 +39,7 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	if caller == nil {
 		return nil, errWarmingUp
 	}
-	feed.Recorders = r.recorders()
+	feed.Recorders, feed.UnixMs = r.recorders(), date
 	r.dropStalePairs(feed.Recorders, len(active))
 	channels := slices.Collect(maps.Keys(caller.progress))
 	for _, name := range active {
