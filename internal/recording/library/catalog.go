@@ -38,7 +38,7 @@ func summarize(head *recording.Head) Summary {
 		Segments: head.Manifest.Entries, Gaps: head.ListedGaps + head.LostGaps, LostSegments: head.LostGaps, Private: head.Private,
 	}
 	if head.Manifest.Ready {
-		s.State, s.EndedAt = "ready", endOf(head)
+		s.State, s.EndedAt = "ready", time.UnixMilli(int64(head.Ended)).UTC()
 	}
 	for _, rung := range head.Ladder {
 		s.Renditions = append(s.Renditions, rung.Name)
@@ -48,8 +48,6 @@ func summarize(head *recording.Head) Summary {
 
 // Live reports whether the recording may still grow.
 func (s Summary) Live() bool { return s.State == "live" }
-
-func endOf(head *recording.Head) time.Time { return time.UnixMilli(int64(head.Ended)).UTC() }
 
 // A ListRequest asks for a channel's newest recordings, or for those that are older than the one with the ID After.
 type ListRequest struct {

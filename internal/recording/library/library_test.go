@@ -16,14 +16,13 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
-	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/proof"
 )
 
 var news = recordingtest.News
 
-// A ledger knows only the channels in states. Its date is some hours after all recordings began.
+// A ledger knows only the channels in states. Its date is some hours after all recordings were written.
 type ledger struct {
 	states map[recording.Channel]pb.GetRetentionResponse_State
 	days   uint32
@@ -33,7 +32,7 @@ type ledger struct {
 func (l *ledger) GetRetention(_ context.Context, r *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error) {
 	answer := &pb.GetRetentionResponse{
 		State:     l.states[recording.Channel{Account: r.Account, Name: r.Channel, CreationID: r.CreationId}],
-		NowUnixMs: prooftest.Time + l.hours*time.Hour.Milliseconds(),
+		NowUnixMs: recordingtest.Written + l.hours*time.Hour.Milliseconds(),
 	}
 	if answer.State == pb.GetRetentionResponse_STATE_CURRENT {
 		answer.Days = l.days
@@ -173,7 +172,7 @@ func TestRetentionDeletesOnlyReadyRecordingsThatAreDue(t *testing.T) {
 
 	w.ledger.days, w.ledger.hours = 2, 48
 	w.sweep()
-	require.Equal(t, []string{live.ID, ready.ID}, w.list(news, "", 10), "it ended 2 s under two days ago")
+	require.Equal(t, []string{live.ID, ready.ID}, w.list(news, "", 10))
 	require.Empty(t, w.list(deleted, "", 10))
 
 	w.ledger.days, w.ledger.hours = 0, 1000

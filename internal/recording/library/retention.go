@@ -63,7 +63,7 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 		if err != nil {
 			return err
 		}
-		age := now.Sub(endOf(head))
+		age := now.Sub(time.UnixMilli(int64(head.Written))) // Its own dates are by the broadcaster's clock.
 		expired := retention.Days > 0 && age > time.Duration(retention.Days)*day
 		switch {
 		case head.Deleted && age > day && (!newest || channelDeleted):

@@ -28,6 +28,9 @@ var (
 	News = recording.Channel{Account: "acme", Name: "news", CreationID: 7}
 )
 
+// Written is the ledger's date of every pack. The broadcaster's clock is ten days behind it.
+const Written = prooftest.Time + 10*24*3600*1000
+
 // firstPosition keeps positions apart from entry numbers.
 const firstPosition = 1000
 
@@ -72,6 +75,7 @@ func SegmentFile(rendition string, entry int) string {
 func (w *Writer) Write(letters string) *Writer {
 	draft, ready := w.Draft(), false
 	draft.AddRungs(proof.DefaultLadder())
+	draft.NoteDate(Written)
 	for i, letter := range letters {
 		if ready = letter == '.'; !ready {
 			entry, blobs := w.entry(int(w.Manifest.Entries)+i, letter)
