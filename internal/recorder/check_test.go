@@ -68,7 +68,7 @@ func (w *world) recordings(name string) (all []recorded) {
 }
 
 // audit holds a channel's recordings against what was listed, once all should be ready, and returns the positions that are lost.
-// Only a broadcast of which no recorder saw anything may be missing without a gap. Those are returned too.
+// Only those after its last recording may be missing without a gap, until it has another. They are returned too.
 func (w *world) audit(name string) (lost, unseen []proof.Position) {
 	t, recordings := w.t, w.recordings(name)
 	w.mu.Lock()
@@ -89,16 +89,10 @@ func (w *world) audit(name string) (lost, unseen []proof.Position) {
 			entries[e.Cursor], next = e, e.Next()
 		}
 	}
-	seen := map[uint64]bool{}
-	for _, l := range w.channel(name).history {
-		if e, ok := entries[l.Cursor]; ok && e.Gap != proof.GapLost {
-			seen[l.broadcast] = true
-		}
-	}
 	for _, l := range w.channel(name).history {
 		switch e, ok := entries[l.Cursor]; {
 		case !ok:
-			require.False(t, seen[l.broadcast], "%v of %s is silently missing", l.Cursor, name)
+			require.False(t, l.Before(next), "%v of %s is silently missing", l.Cursor, name)
 			unseen = append(unseen, l.Position)
 		case e.Gap == proof.GapLost:
 			lost = append(lost, l.Position)

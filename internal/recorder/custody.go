@@ -39,6 +39,19 @@ func (r *Recorder) takeCustody(seg *segment) {
 	})
 }
 
+// fetchAgain begins a new custody of a segment that the spool has lost. Gateways may still have it, if the ledger has been down.
+func (r *Recorder) fetchAgain(old *segment) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.channels[old.channel]
+	if i, queued := c.find(old.cursor()); queued && r.life.Err() == nil {
+		old.release()
+		c.queue[i] = &segment{listed: old.listed, since: old.since, overdue: time.Now().Add(overdueAfter)}
+		r.takeCustody(c.queue[i])
+		c.queue[i].fetchNow()
+	}
+}
+
 var errReleased = errors.New("the segment is stored")
 
 // released tells the end of a segment's custody from that of the recorder.
@@ -116,14 +129,14 @@ func (r *Recorder) expired(seg *segment) bool {
 func (r *Recorder) spool(held context.Context, seg *segment) bool {
 	for again := !released(held); again; again = pace.Sleep(held, packInterval) {
 		err := writeSpooled(r.Spool, &seg.listed, seg.blobs)
-		r.mu.Lock()
-		r.health.disk.note("the recorder's disk", err)
-		r.mu.Unlock()
 		if err == nil {
 			r.move(seg, onDisk, nil)
 			spooledTotal.Add(float64(seg.bytes()))
 			return true
 		}
+		r.mu.Lock()
+		r.health.disk.note("the recorder's disk", err)
+		r.mu.Unlock()
 	}
 	return false
 }

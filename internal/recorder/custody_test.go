@@ -177,6 +177,7 @@ func TestNothingIsLostWhileTheStoreIsDownAndRecordersFailInTurn(t *testing.T) {
 
 func TestWhatIsLostWhenAllFailAtOnceIsAnAnnouncedGap(t *testing.T) {
 	tell(t, func(s story) {
+		time.Sleep(4 * time.Minute) // Of what came before a channel's first recording, only the newest broadcast's start is known.
 		for range 3 {
 			faults := []func(story){story.breakOthers, func(s story) { s.breakStore(5 * time.Minute) }}
 			for _, n := range s.nodes {

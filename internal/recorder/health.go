@@ -42,19 +42,17 @@ var (
 		Name: "tombola_recorder_write_seconds", Help: "The time that the store took for each pack.", Buckets: prometheus.ExponentialBuckets(0.01, 3, 9)})
 )
 
-// A failure is the last outcome of using a store or a disk.
-type failure struct{ cause string }
+// A failure is the last error in using a store or a disk.
+type failure struct {
+	cause  string
+	logged time.Time
+}
 
-// note logs each change between working and failing.
+// note logs a failure at most once in a packInterval, since all channels meet it.
 func (f *failure) note(what string, err error) {
-	switch {
-	case err == nil && f.cause != "":
-		slog.Info(what + " works again")
-	case err != nil && f.cause == "":
+	if f.cause = strings.ToValidUTF8(err.Error(), "?"); time.Since(f.logged) > packInterval {
+		f.logged = time.Now()
 		slog.Warn(what+" fails", "error", err)
-	}
-	if f.cause = ""; err != nil {
-		f.cause = strings.ToValidUTF8(err.Error(), "?")
 	}
 }
 

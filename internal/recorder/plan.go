@@ -85,7 +85,10 @@ func (v *view) graceIsOver(head *recording.Head) bool {
 func (p *plan) begin(last *recording.Head, first *segment) {
 	p.begins, p.private, p.lastListed = true, first.entry.Private, first.at
 	p.next = recording.Cursor{RestoreEpoch: first.epoch, Position: first.firstExpected}
-	if last != nil && p.next.Before(last.Next) {
+	if last == nil || last.Next.RestoreEpoch != first.epoch {
+		return
+	}
+	if stayedOn := first.recordedSince <= last.LastListed; stayedOn || p.next.Before(last.Next) {
 		p.next = last.Next
 	}
 }

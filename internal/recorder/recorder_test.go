@@ -161,6 +161,21 @@ func TestADamagedSpoolIsMadeUpForByTheOther(t *testing.T) {
 	})
 }
 
+func TestWhatTheSpoolLosesIsFetchedAgainWhileGatewaysHaveIt(t *testing.T) {
+	inWorld(t, 1, func(_ *testing.T, w *world) {
+		w.store.set(storeFault{down: true})
+		w.broadcast("a", 10*time.Second)
+		time.Sleep(time.Second)
+		w.stopLedger()
+		time.Sleep(time.Minute)
+		w.nodes[0].wipe()
+		w.store.set(storeFault{})
+		time.Sleep(time.Minute)
+		w.startLedger()
+		w.requireWhole("a")
+	})
+}
+
 func TestALoneRecorderLosesNothingByARestart(t *testing.T) {
 	inWorld(t, 1, func(_ *testing.T, w *world) {
 		w.during(2*time.Minute, func() {

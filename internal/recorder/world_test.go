@@ -70,9 +70,7 @@ type channel struct {
 
 type listing struct {
 	recording.Cursor
-	entry     playlist.Entry
-	broadcast uint64
-	listed    time.Time
+	entry playlist.Entry
 }
 
 func newWorld(t *testing.T, recorders int) *world {
@@ -190,7 +188,7 @@ func (w *world) list(name string) {
 		}
 	}
 	if c.playlist = append(c.playlist, e); c.settings.GetAutomatic() {
-		c.history = append(c.history, listing{recording.Cursor{RestoreEpoch: w.epoch, Position: e.Position}, e, c.broadcast, time.Now()})
+		c.history = append(c.history, listing{recording.Cursor{RestoreEpoch: w.epoch, Position: e.Position}, e})
 	}
 }
 

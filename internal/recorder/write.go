@@ -67,7 +67,7 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 	}
 	pack, err := r.writePack(ctx, r.draft(c, tip), p)
 	if errors.Is(err, errSpoolLost) {
-		return tickInterval, nil // The next plan does without those segments.
+		return tickInterval, nil // The next plan waits for those segments, or does without them.
 	} else if err != nil {
 		return 0, err
 	}
@@ -147,7 +147,7 @@ func (r *Recorder) readBack(p *plan) (lost error) {
 		var err error
 		if _, s.blobs, err = readSpooled(spoolPath(r.Spool, &s.segment.listed), true); isGone(err) {
 			slog.Warn("a segment in the spool cannot be read", "channel", s.segment.channel.Name, "position", s.entry.Position, "error", err)
-			r.move(s.segment, nowhere, nil)
+			r.fetchAgain(s.segment)
 			lost = errSpoolLost
 		} else if err != nil {
 			return err
@@ -170,7 +170,6 @@ func (r *Recorder) noteStored(c *channel, pack *recording.Pack, p *plan) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.setTip(pack.Tip, time.Now())
-	r.health.store.note("the store", nil)
 	for _, s := range p.steps {
 		if s.entry.Gap == proof.GapLost {
 			r.health.noteLost()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"path"
 	"strconv"
 	"strings"
 
@@ -75,11 +74,12 @@ func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error
 	}
 }
 
-// numbers lists the recordings or the packs under a prefix, newest first. It passes over other names, such as a draft that a crash left.
+// numbers lists the recordings or the packs under a prefix, newest first. It passes over what an interrupted write leaves:
+// a draft in a folder, and in MinIO an empty prefix with the pack's name.
 func (s *Store) numbers(ctx context.Context, prefix, suffix string) iter.Seq2[uint32, error] {
 	return func(yield func(uint32, error) bool) {
 		for key, err := range s.keys(ctx, prefix) {
-			inverted, notNumber := strconv.ParseUint(strings.TrimSuffix(path.Base(key), suffix), 16, 32)
+			inverted, notNumber := strconv.ParseUint(strings.TrimSuffix(strings.TrimPrefix(key, prefix), suffix), 16, 32)
 			if (err != nil || notNumber == nil) && !yield(^uint32(inverted), err) {
 				return
 			}
@@ -90,7 +90,7 @@ func (s *Store) numbers(ctx context.Context, prefix, suffix string) iter.Seq2[ui
 // Recordings lists a channel's, newest first. Deleted ones are among them until they are forgotten.
 func (s *Store) Recordings(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
 	return func(yield func(Ref, error) bool) {
-		for number, err := range s.numbers(ctx, channel.Prefix(), "") {
+		for number, err := range s.numbers(ctx, channel.Prefix(), "/") {
 			if !yield(Ref{channel, number}, err) {
 				return
 			}

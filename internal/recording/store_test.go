@@ -165,6 +165,18 @@ func TestOfWritersThatRaceOneWins(t *testing.T) {
 	})
 }
 
+func TestWhatAnInterruptedWriteLeavesIsNoPack(t *testing.T) {
+	inEachStore(t, func(t *testing.T, store *recording.Store) {
+		require.NoError(t, store.Write(t.Context(), nextPack(recording.Begin(first, false), 2, false)))
+		for _, left := range []string{"fffffffe/fffffffd.pack.DRAFT", "fffffffe/fffffffd.pack/part", "fffffffd/fffffffe.pack/part"} {
+			require.NoError(t, store.Create(t.Context(), first.Channel.Prefix()+left, nil))
+		}
+		tip, err := store.Newest(t.Context(), first.Channel)
+		require.NoError(t, err)
+		require.Equal(t, []any{first, uint32(1)}, []any{tip.Ref, tip.Pack})
+	})
+}
+
 func TestDeletingLeavesOnlyTheChannelsPlace(t *testing.T) {
 	inEachStore(t, func(t *testing.T, store *recording.Store) {
 		ctx, refs := t.Context(), []recording.Ref{}
