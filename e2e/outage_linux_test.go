@@ -7,15 +7,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -69,28 +67,15 @@ func uploadClip(ctx context.Context, g *cluster.Node, key string, i uint64) erro
 	return err
 }
 
-func TestGatewayThatIsCutOffSendsItsEncodersAway(t *testing.T) {
+func TestGatewayThatIsCutOffPassesItsEncodersOnAndSendsUploadersAway(t *testing.T) {
 	t.Parallel()
-	recording := filepath.Join(t.TempDir(), "clip.ts")
-	require.NoError(t, os.WriteFile(recording, clipSegments(60).Bytes(), 0o600))
 	for protocol, cause := range map[string]string{transport.CallProtocol: "money group", "tombola-playlist/": "playlist group"} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			n, relay := startWithCuttableGateway(t, protocol)
 			cutOff, healthy := n.Gateways[0], n.Gateways[1]
-			rtmp, srt, upload := n.createChannel("rtmp"), n.createChannel("srt"), n.createChannel("upload")
-			ffmpeg := func(format, url string) *exec.Cmd {
-				return exec.CommandContext(bounded(t), "ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", format, url)
-			}
-			encoders := []*cluster.Process{
-				background(t, ffmpeg("flv", cutOff.RTMPURL(rtmp.StreamKey))), background(t, ffmpeg("mpegts", cutOff.SRTURL(srt.StreamKey))),
-			}
-			for _, c := range []channel{rtmp, srt} {
-				eventually(t, c.Name+" to be on air", func() bool {
-					_, text := httpGet(t, beside(healthy.PlaylistURL(c.Name), "240p.m3u8"))
-					return bytes.Contains(text, []byte("#EXTINF"))
-				})
-			}
+			upload := n.createChannel("upload")
+			encoders := []*steadyEncoder{n.sendSteadily(cutOff, "rtmp", 10), n.sendSteadily(cutOff, "srt", 10)}
 			require.NoError(t, uploadClip(bounded(t), cutOff, upload.StreamKey, 0))
 
 			relay.cut.Store(true)
@@ -102,18 +87,22 @@ func TestGatewayThatIsCutOffSendsItsEncodersAway(t *testing.T) {
 				require.Greater(t, time.Since(sent), playlist.Deadline, "another gateway lists it, unless its 6 s are over")
 			}
 			for _, e := range encoders {
-				eventually(t, "an encoder to be dropped", func() bool { return e.State() != nil })
+				eventually(t, "a channel to move", func() bool { return e.nextSigner(healthy) == healthy })
 			}
 			bought := n.attempts(cutOff, "first")
 			require.Regexp(t, "503.*"+told, uploadClip(bounded(t), cutOff, upload.StreamKey, 1))
-			require.Regexp(t, told, runProgram(t, ffmpeg("flv", cutOff.RTMPURL(rtmp.StreamKey))).stderr)
-			require.NotZero(t, runProgram(t, ffmpeg("mpegts", cutOff.SRTURL(srt.StreamKey))).code)
+			late := n.createChannel("late")
+			encodeClip(t, cutOff.RTMPURL(late.StreamKey))
+			awaitPlaylist(t, healthy.PlaylistURL(late.Name), "240p", "a new encoder's first segment", func(*m3u8.Media) bool { return true })
 			require.Equal(t, bought, n.attempts(cutOff, "first"))
 			require.Error(t, cutOff.Ready(t.Context()))
 			require.NoError(t, uploadClip(bounded(t), healthy, upload.StreamKey, 2))
 
 			relay.cut.Store(false)
 			eventually(t, "the gateway to take encoders again", func() bool { return uploadClip(bounded(t), cutOff, upload.StreamKey, 3) == nil })
+			for _, e := range encoders {
+				e.requireEveryFrame(healthy)
+			}
 		})
 	}
 }

@@ -51,10 +51,7 @@ func TestAFullGatewaySendsNewBroadcastsElsewhereUnlessTheyOutrankItsOwn(t *testi
 	late := n.broadcaster("late", n.Gateways...)
 	require.Equal(t, push.Listed, late.push(late.next()).outcome)
 
-	address, err := url.Parse(full.RTMPURL(n.addAccount("encoder", plenty).StreamKey("encoder")))
-	require.NoError(t, err)
-	require.Error(t, (&gortmplib.Client{URL: address, Publish: true}).Initialize(bounded(t)))
-	eventually(t, "the cause", func() bool { return strings.Contains(full.LogTail(20), `channel=encoder kind=overloaded`) })
+	require.NotEqual(t, full, n.sendSteadily(full, "rtmp", 3).nextSigner(full))
 
 	stop()
 	running.requireAllListed()
@@ -77,4 +74,19 @@ func TestAFullGatewaySendsNewBroadcastsElsewhereUnlessTheyOutrankItsOwn(t *testi
 	eventually(t, "only the higher priority to count as whole", func() bool {
 		return strings.Contains(metrics(), "\ntombola_admission_channels{level=\"whole\"} 1\n")
 	})
+}
+
+func TestAnEncoderIsToldThatNoGatewayHasRoom(t *testing.T) {
+	t.Parallel()
+	n := startWithIngest(t, cluster.Spec{Ledgers: 1, Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: {"memory_mb": 128, "window": "10m"}}})
+	for _, g := range n.Gateways {
+		n.hog(g)
+	}
+	key := n.addAccount("encoder", plenty).StreamKey("encoder")
+	for _, node := range []*cluster.Node{n.Gateways[0], n.Ingests[0]} {
+		address, err := url.Parse(node.RTMPURL(key))
+		require.NoError(t, err)
+		require.Error(t, (&gortmplib.Client{URL: address, Publish: true}).Initialize(bounded(t)))
+		eventually(t, "the cause", func() bool { return strings.Contains(node.LogTail(20), `channel=encoder kind=overloaded`) })
+	}
 }

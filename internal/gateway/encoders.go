@@ -4,12 +4,39 @@ import (
 	"net/http"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 )
 
+// holdEncoders makes the gateway an ingest process for its own RTMP and SRT ports.
+func (g *gateway) holdEncoders() {
+	g.gateways = gatelink.NewClient(g.Network.Key, g.id)
+	g.encoders = ingest.NewServerWithin(g.gateways, g.memory)
+	g.encoders.Troubles, g.encoders.Slept = g.intake.Troubles, g.intake.Slept
+	g.encoders.Successors, g.encoders.ReportEncoders = g.Peers, g.gateways.ReportEncoders
+}
+
+// routeEncoders has the channels of those ports use this gateway while it can serve them, and otherwise any other.
+func (g *gateway) routeEncoders() {
+	own := gatelink.Target{Name: g.id.Certificate.Name, Address: g.config.Link, URL: g.config.URL, Near: true}
+	targets := []gatelink.Target{own}
+	for _, other := range g.Registry.Gateways() {
+		if other.GetName() != own.Name {
+			targets = append(targets, gatelink.Target{Name: other.GetName(), Address: other.GetLinkAddress(), URL: other.GetUrl()})
+		}
+	}
+	g.gateways.SetGateways(targets)
+}
+
+// sendAway drops the senders that would do better to connect elsewhere. An encoder's channel moves by itself, if any other gateway is in reach.
+func (g *gateway) sendAway() {
+	g.intake.SendAway(g.Peers.SentAway)
+	g.encoders.SendAway(g.Peers.Stranded)
+}
+
 // withIngestLink adds to the link port's handler the requests of ingest processes.
 func (g *gateway) withIngestLink(next http.Handler) http.Handler {
-	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake}
+	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake, Health: g.Peers.Health}
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
 		g.ingests.Note(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders})
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/gatelink"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -42,9 +43,11 @@ type gateway struct {
 	homes   *playlink.Homes
 	cores   cores.Governor
 	memory  *budget.Budget
-	intake  *ingest.Server
-	uploads *upload.Server
-	ingests status.Ingests
+	// intake feeds the pipeline. encoders holds those of this gateway's own ports, and sends their segments through gateways.
+	intake, encoders *ingest.Server
+	gateways         *gatelink.Client
+	uploads          *upload.Server
+	ingests          status.Ingests
 }
 
 func open(config Config) (*gateway, error) {
@@ -128,7 +131,8 @@ func (g *gateway) join(ctx context.Context) error {
 	g.uploads = upload.New(g.intake, &g.Pipeline, g.id.Certificate.Name, peers.NewForwarder(g.Peers))
 	g.intake.ReportEncoders, g.Channels.AskEncoders = g.Playlists.ReportEncoders, g.Playlists.ReportEncoders
 	g.intake.Slept = g.cores.Slept
-	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
+	g.intake.Troubles = &g.Channels.Troubles
+	g.holdEncoders()
 	g.apply(first)
 	return nil
 }
@@ -144,6 +148,7 @@ func (g *gateway) apply(update registry.Update) {
 			all = append(all, segmentstore.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Incarnation: proof.Key(gw.GetRun())})
 		}
 		g.Store.SetPeers(all)
+		g.routeEncoders()
 	}
 	g.Fleet.Apply(update)
 }

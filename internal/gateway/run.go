@@ -58,9 +58,9 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, paceCollector,
+		g.Fleet.Run, g.gateways.Run, paceCollector,
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
-		func(ctx context.Context) { g.Peers.Run(ctx, g.intake.SendAway) },
+		func(ctx context.Context) { g.Peers.Run(ctx, g.sendAway) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
 	} {
 		core.Go(func() error { loop(life); return nil })
@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) error {
 func (g *gateway) serve(ctx context.Context, bound listeners) error {
 	defer g.serveHTTP(bound, g.routes())()
 	encoders, ctx := errgroup.WithContext(ctx)
-	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.intake) })
+	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.encoders) })
 	if g.config.Health != nil {
 		g.config.Health(g.Peers.Health)
 	}

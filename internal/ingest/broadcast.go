@@ -261,6 +261,7 @@ func (b *Broadcast) Finish() error {
 	}
 	switch {
 	case !finished && b.stall.waited >= playlist.Deadline: // What is left is too old to list, and would only bring the broadcast back on air.
+	case errors.Is(cause, ErrUnauthorized): // It would be refused too.
 	case !b.onAir && (errors.Is(cause, ErrMalformed) || OutOfMemory(cause)): // It must not take the channel over with the little that came before.
 	default:
 		b.Feed(func() error { unflushed = Malformed(b.cutter.Flush()); return unflushed })

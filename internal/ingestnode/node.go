@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer bound.Close()
 	if err := n.join(ctx, true); ctx.Err() != nil {
-		return nil //nolint:nilerr // It was stopped while it waited for the ledger.
+		return nil // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
 	}

@@ -45,6 +45,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 	parties := map[string]party{
 		"admin": n.admin, "owner": n.owner, "operator": n.operator, "worker": n.worker, "gateway": n.gateway, "referee": n.referee,
 		"stranger": n.party(proof.RoleNone), "ledger": n.party(proof.RoleLedger), "run": n.party(proof.RoleRun),
+		"ingest": n.party(proof.RoleIngest), "recorder": n.party(proof.RoleRecorder),
 	}
 	worker, incarnation := bytesOf(n.worker.Key()), bytesOf(n.incarnation.Key())
 	conviction, _ := n.convictOf(0, nil)
@@ -80,6 +81,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"GetEvidence":        {"operator admin ledger", &pb.GetEvidenceRequest{Conviction: conviction.Id}},
 		"Overturn":           {"admin", &pb.OverturnRequest{}},
 		"StartRun":           {"gateway", &pb.StartRunRequest{}},
+		"JoinIngest":         {"ingest", &pb.JoinIngestRequest{}},
 		"Sync":               {"gateway admin", &pb.SyncRequest{}},
 		"BuyBooks":           {"gateway", &pb.BuyBooksRequest{Run: incarnation}},
 		"Lodge":              {"gateway", &pb.LodgeRequest{Run: incarnation}},

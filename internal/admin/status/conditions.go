@@ -83,8 +83,11 @@ func (s *Summary) lowestRate() (lowest uint32) {
 // so a refusal that came with the last segment, or later, stands for as long as the silence.
 func (c *Channel) troubled() bool {
 	t := c.Trouble
-	if t == nil || t.AgeMs < currentMs {
-		return t != nil
+	switch flowing := c.Gaps == 0 && c.pulse.Next > 0 && c.pulse.AgeMs < silentMs; {
+	case t == nil, t.Kind == "unavailable" && flowing: // Another gateway took the segment.
+		return false
+	case t.AgeMs < currentMs:
+		return true
 	}
 	return c.Silent && t.AgeMs < c.pulse.AgeMs+silentMs && !slices.Contains([]string{"gap", "damage", "broke-off", "no-funds"}, t.Kind)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -41,6 +42,15 @@ func TestAChannelThatEndedWithItsGatewayStaysInTroubleWhileThatIsDown(t *testing
 			require.Contains(t, s.Explain(s.Channels[0], nil)[0].What, "has failed: g2")
 		}
 	}
+}
+
+func TestASegmentThatAnotherGatewayTookIsNoTrouble(t *testing.T) {
+	a := healthy()
+	a.trouble("unavailable", 500)
+	a.playlist.Next, a.reports["g1"].Feeds = 30, map[string]vitals.Pulse{"news": {Next: 30, AgeMs: 1500}}
+	require.Equal(t, Healthy, a.summary().State)
+	a.playlist.Gaps = 1
+	require.Equal(t, notServed, a.summary().Channels[0].Condition)
 }
 
 func TestARestartedLedgerNodeIsSaidToNeedTheDeadOne(t *testing.T) {

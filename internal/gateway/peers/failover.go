@@ -27,6 +27,8 @@ type standing struct {
 	behind time.Duration
 	// cause is the reason to send the group's encoders away, or "".
 	cause string
+	// stranded says that the gateways which are better off are out of its reach.
+	stranded bool
 	// groupLag is about the playlist group alone, and moneyLag about the money group.
 	groupLag, moneyLag lag
 }
@@ -54,11 +56,13 @@ func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others i
 	for group := range f {
 		s, lack := &f[group], own.Lacks(group)
 		s.compareReach(elapsed, group, own, split || isolated, answers)
+		betterInReach := slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" })
+		// In a split, those that still answer are on the same side of the cut.
+		s.stranded = !betterInReach && (isolated || split && (!own.Money || !own.Groups[group]))
 		switch {
 		case lack == "":
 			s.behind = 0
-		case split && (!own.Money || !own.Groups[group]), // Those that still answer are on the same side of the cut.
-			isolated, slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" }):
+		case betterInReach, s.stranded:
 			s.behind += elapsed
 		case s.cause == "":
 			s.behind = max(s.behind-elapsed, -recoveryGrace)
@@ -77,7 +81,15 @@ func (w *Watch) standing(channel string) standing {
 	return (*w.failover.Load())[w.Playlists.Group(channel)]
 }
 
-// SentAway returns what a channel's encoder is told, while it should use another gateway.
+// Stranded is SentAway while this gateway cannot pass the channel on to another either.
+func (w *Watch) Stranded(channel string) error {
+	if !w.standing(channel).stranded {
+		return nil
+	}
+	return w.SentAway(channel)
+}
+
+// SentAway returns what a channel's sender is told, while it should use another gateway.
 func (w *Watch) SentAway(channel string) error {
 	switch cause := w.standing(channel).cause; cause {
 	case "":

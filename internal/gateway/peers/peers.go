@@ -89,7 +89,7 @@ func New(config Config) *Watch {
 }
 
 // Run is the one poller of other gateways. It calls sendAway for as long as some encoders should leave.
-func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string) error)) {
+func (w *Watch) Run(ctx context.Context, sendAway func()) {
 	client := vitals.NewClient(w.Network, w.Identity)
 	defer client.Close()
 	last, hadLedger, hadWorkers := w.Awake(), time.Now(), false
@@ -125,7 +125,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string
 		w.failover.Store(&f)
 		w.passingOn.Store(!own.Workers && slices.ContainsFunc(f, func(s standing) bool { return s.behind >= passOnAfter }))
 		if slices.ContainsFunc(f, func(s standing) bool { return s.cause != "" }) {
-			sendAway(w.SentAway)
+			sendAway()
 		}
 	})
 }

@@ -80,15 +80,15 @@ func (p *Pipeline) refuseStart(channel string, refusal *admission.Refusal) error
 	return p.Peers.Refer(channel, fmt.Errorf("%w, so no new broadcast can start here; try another gateway, or try later", p.overloaded(refusal)))
 }
 
-// refuseChannel words a refusal, if there is one. An encoder is disconnected so that it can move. But one that is dropped
+// refuseChannel words a refusal, if there is one. An uploader is sent away so that it can move. But one that is dropped
 // may never return, so an established one is kept while no gateway has room.
-func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, encoder bool) error {
+func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, pinned bool) error {
 	if refusal == nil {
 		return nil
 	}
 	err := p.overloaded(refusal)
 	switch {
-	case !encoder:
+	case !pinned:
 		return p.Peers.Refer(channel, err)
 	case refusal.Established && p.Peers.Elsewhere(channel) == "":
 		return fmt.Errorf("%w; the broadcast goes on when there is room", err)

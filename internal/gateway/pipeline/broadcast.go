@@ -47,8 +47,8 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
 			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
-	// A publisher chooses its gateway by itself.
-	if err := p.Peers.SentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
+	// All but uploaders choose their gateways by themselves.
+	if err := p.Peers.SentAway(name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
 		return "", err
 	}
 	if !opens() || p.Registry.Suspended(name) {
@@ -120,7 +120,7 @@ func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry
 	return c.With(known.ladder), view, nil
 }
 
-// awaitWorkers refuses an encoder whose segments could only become gaps. Unlike a publisher, it cannot take them elsewhere.
+// awaitWorkers refuses an encoder whose segments could only become gaps.
 func (p *Pipeline) awaitWorkers(ctx context.Context) error {
 	for began := time.Now(); !p.Fleet.HasWorkers(); {
 		switch {
@@ -143,6 +143,9 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) (ends uint64, err 
 func (p *Pipeline) admit(ctx context.Context, s ingest.Start) error {
 	if p.Peers.Draining() {
 		return errDraining
+	}
+	if err := p.Peers.SentAway(s.Channel); err != nil && s.Delegated {
+		return err
 	}
 	if err := p.refuseStart(s.Channel, p.check(s.Channel)); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -126,14 +127,21 @@ func (c *Client) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, e
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	var opened atomic.Bool
+	onOpened := s.Opened
+	s.Opened = func() { opened.Store(true); onOpened() }
 	result, err := r.sender.Forward(ctx, s, encoderScheme+string(encoder))
-	if err != nil && s.Stream.Snapshot().Err != nil {
-		// Its gateway cannot tell this from a broken link, and would wait for the rest.
+	if opened.Load() && lostForGood(s, err) {
 		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
 		defer cancel()
 		_, _ = ask(ctx, c, channel, callAbort, canon.Marshal(&s.Header))
 	}
 	return result, withoutAddress(err)
+}
+
+// lostForGood reports whether a segment will not be sent again. Its gateway cannot know that, and would keep its position until the deadline.
+func lostForGood(s ingest.Segment, err error) bool {
+	return err != nil && s.Stream.Snapshot().Err != nil || errors.Is(err, ingest.ErrUnauthorized) || errors.Is(err, ingest.ErrMalformed)
 }
 
 // End implements ingest.Pipeline.

@@ -45,6 +45,8 @@ type Server struct {
 	Intake *ingest.Server
 	// OnCheckIn is told of each, with the name of its ingest process.
 	OnCheckIn func(name string, c CheckIn)
+	// Health fails while the gateway is cut off. An ingest process that reaches only such gateways is cut off too.
+	Health func() error
 }
 
 // Handler serves the paths under Prefix, behind a transport.Server, and passes all others to next.
@@ -139,7 +141,7 @@ func (s *Server) Recheck(ctx context.Context, encoder ingest.Request) error {
 func (s *Server) authorize(ctx context.Context, r ingest.Request) (authorized, error) {
 	channel, err := s.Gateway.Authorize(ctx, r)
 	if channel != "" && err != nil {
-		return authorized{channel, err.Error()}, nil
+		return authorized{channel, err.Error()}, nil //nolint:nilerr // A refusal could not carry the channel.
 	}
 	return authorized{Channel: channel}, err
 }
@@ -226,5 +228,8 @@ func (s *Server) mergeHealth(_ context.Context, channels map[string]ingest.Healt
 
 func (s *Server) checkIn(ctx context.Context, c CheckIn) (checkedIn, error) {
 	s.OnCheckIn(transport.PeerOf(ctx).Name, c)
+	if err := s.Health(); err != nil {
+		return checkedIn{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
+	}
 	return checkedIn{min(transport.VersionKnown(ctx), version.Newest)}, nil
 }

@@ -28,8 +28,8 @@ type body struct {
 	header  push.Header
 	memory  *budget.Hold
 	stream  *segment.Stream
-	// mayEnd refuses the trailer of a sender that has been ordered off since its header.
-	mayEnd func() error
+	// mayGoOn refuses a sender that has been ordered off since its header.
+	mayGoOn func() error
 
 	data        []byte
 	chunks      uint32
@@ -56,6 +56,9 @@ func (b *body) next() error {
 	record, mediaBytes, err := b.records.Next()
 	if err != nil {
 		return readFailure(err)
+	}
+	if err := b.mayGoOn(); err != nil {
+		return err
 	}
 	switch record := record.(type) {
 	case *push.Chunk:
@@ -99,9 +102,6 @@ func (b *body) addTrailer(t *push.Trailer, mediaBytes uint32) error {
 	// An age stands still while a request lies in a socket. This comes after the media, or the sender of much might never read the answer.
 	if t.Ingested.Run != b.incarnation {
 		return fmt.Errorf("%w: it cannot tell how long the request waited; date the segment by this reply's %s", ingest.ErrUnavailable, push.HeaderClock)
-	}
-	if err := b.mayEnd(); err != nil {
-		return err
 	}
 	b.whole, b.sole = true, t.Sole
 	b.stream.End(nil, segment.Trailer{Source: t.Source, Ingested: ingested})

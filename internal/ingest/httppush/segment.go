@@ -69,7 +69,7 @@ func (s *server) showLowLatency(w http.ResponseWriter, progress *progress, chann
 
 func (s *server) submitBody(r *http.Request, from sender, progress *progress) (result ingest.Result, err error) {
 	channel := from.Channel
-	b := &body{server: s, records: push.Reader{Body: progress}, mayEnd: func() error { return s.recheck(r.Context(), from) }}
+	b := &body{server: s, records: push.Reader{Body: progress}, mayGoOn: func() error { return s.recheck(r.Context(), from) }}
 	trailer, mediaBytes, err := b.begin()
 	if err != nil {
 		return ingest.Result{}, err
