@@ -96,7 +96,7 @@ func (c *channel) mayHaveListed(s *slot, r *attempt, seen *sighting) bool {
 	}
 	shown := seen.read.Received
 	return slices.ContainsFunc(s.attempts, func(o *attempt) bool {
-		if !o.gave(seen.Hash) || !c.sameIncarnation(o, r) || c.before(shown, o.reply.At) {
+		if !o.gave(seen.Hash) || !c.mayBeSameIncarnation(o, r) || c.before(shown, o.reply.At) {
 			return false
 		}
 		return !slices.ContainsFunc(c.spans(c.run.Gateways[r.Gateway], "pause", "kill", "cut-off"), func(out span) bool {

@@ -60,6 +60,13 @@ func TestWhoBearsAPrize(t *testing.T) {
 			pause := w.fault("pause", "gateway-1", 550*ms, 2*sec)
 			return func() { pause.Ended = 9 * sec }
 		}},
+		{"a gateway charges what its successor listed, but may list while it stops", []rule{chargedForCause}, func(w *world) mend {
+			w.book.Charge, w.first.Received = tombolav1.Book_CHARGE_CHARGED, 3*sec
+			w.drop(w.reply)
+			stop := w.fault("stop", "gateway-1", 100*ms, sec)
+			w.work(other, 2*sec, w.right)
+			return func() { stop.Ended = 5 * sec }
+		}},
 		{"a refund is overdue", []rule{refundedOnce}, func(w *world) mend {
 			w.book.Charge, w.ledger.Round = tombolav1.Book_CHARGE_OPEN, 35
 			return func() { w.ledger.Round = 34 }

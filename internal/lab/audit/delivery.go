@@ -131,3 +131,11 @@ func (s *slot) firstMade(seen *sighting) record.Time {
 func (a *audit) sameIncarnation(x, y *attempt) bool {
 	return x.Gateway == y.Gateway && !a.faulted(a.run.Gateways[x.Gateway], min(x.At, y.At), max(x.At, y.At), deaths...)
 }
+
+// mayBeSameIncarnation is false only if two attempts surely came from two processes. A gateway that is told to stop goes on
+// working for a while, and its successor works before the lab has seen it ready, so an attempt during a death can be either's.
+func (a *audit) mayBeSameIncarnation(x, y *attempt) bool {
+	return x.Gateway == y.Gateway && !slices.ContainsFunc(a.spans(a.run.Gateways[x.Gateway], deaths...), func(death span) bool {
+		return a.before(min(x.At, y.At), death.began) && a.before(death.ended, max(x.At, y.At))
+	})
+}
