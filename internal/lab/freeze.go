@@ -2,7 +2,6 @@ package lab
 
 import (
 	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
 )
@@ -10,10 +9,6 @@ import (
 // freezeChildren stops the ffmpeg processes of a worker that has just been paused, as a frozen machine would.
 // It returns a function that wakes them.
 func freezeChildren(worker int) (wake func()) {
-	// Until the worker has stopped, it may start another.
-	for began := time.Now(); !stopped(worker) && time.Since(began) < 100*time.Millisecond; {
-		time.Sleep(time.Millisecond)
-	}
 	all, _ := procfs.AllProcs() // The lab cannot run without /proc.
 	var children []int
 	for _, p := range all {
@@ -27,14 +22,4 @@ func freezeChildren(worker int) (wake func()) {
 			_ = syscall.Kill(pid, syscall.SIGCONT)
 		}
 	}
-}
-
-func stopped(pid int) bool {
-	threads, _ := procfs.AllThreads(pid) // One that has ended starts nothing.
-	for _, thread := range threads {
-		if stat, err := thread.Stat(); err == nil && stat.State != "T" {
-			return false
-		}
-	}
-	return true
 }

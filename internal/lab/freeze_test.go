@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 func TestAFrozenWorkersChildrenStopToo(t *testing.T) {
@@ -27,7 +29,7 @@ func TestAFrozenWorkersChildrenStopToo(t *testing.T) {
 
 	require.NoError(t, worker.Process.Signal(syscall.SIGSTOP))
 	wake := freezeChildren(worker.Process.Pid)
-	require.Eventually(t, func() bool { return stopped(child) }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return cluster.Stopped(child) }, 10*time.Second, time.Millisecond)
 	wake()
-	require.Eventually(t, func() bool { return !stopped(child) }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return !cluster.Stopped(child) }, 10*time.Second, time.Millisecond)
 }

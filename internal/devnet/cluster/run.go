@@ -66,9 +66,6 @@ func (n *Node) Kill() {
 	}
 }
 
-// Pause freezes the node until Resume.
-func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
-
 // Resume wakes a paused node.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
