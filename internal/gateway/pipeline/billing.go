@@ -8,6 +8,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -42,6 +43,11 @@ type billing struct {
 	billBy ticket.Round
 }
 
+// ageOnArrival leaves out the time for which a whole segment has since waited in this gateway, which is not its sender's doing.
+func ageOnArrival(whole segment.Snapshot) time.Duration {
+	return whole.TrailerCame.Sub(whole.Trailer.Ingested)
+}
+
 func (b *billing) timeListing(began time.Time) { b.listing += time.Since(began) }
 
 // billDecided is for a segment whose workers had its sender's trailer. The entry counts only if there is no error.
@@ -61,6 +67,8 @@ func (p *Pipeline) billDecided(t *transcoding, entry *playlist.Entry, err error,
 				p.Fleet.Bill(&t.Segment, nil, unlisted)
 			}
 		})
+	case err == nil && entry.Gap() && t.gapCameEarly():
+		p.billEarlyGap(t, abandoned)
 	case err != nil || entry.Gap():
 		p.Fleet.Bill(&t.Segment, nil, p.chargeForGap(t, err, abandoned))
 	case !slices.Contains(t.offered, entry.Proof):
@@ -104,7 +112,7 @@ func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Bo
 	if abandoned || t.listing > blamedDelay || p.sleptThrough(t) {
 		return refunded
 	}
-	if (t.sentLate() || t.endedBySender(err)) && p.calm(t) {
+	if (t.sentLate() || errors.Is(err, playlist.ErrFenced)) && p.calm(t) {
 		return charged
 	}
 	return flagged
@@ -112,14 +120,23 @@ func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Bo
 
 func (t *transcoding) sentLate() bool { return !t.in.Delegated && t.age > blamedDelay && !t.reopened }
 
-// endedBySender reports whether a gap is of a broadcast that was ended or replaced.
-func (t *transcoding) endedBySender(err error) bool {
-	if err != nil {
-		return errors.Is(err, playlist.ErrFenced)
-	}
-	// Nothing else makes a gap well before the deadline, unless this gateway offers one.
+// gapCameEarly reports whether a gap came well before the deadline, though this gateway did not offer one.
+func (t *transcoding) gapCameEarly() bool {
 	early := time.Since(t.source.Ingested) < playlist.Deadline-blamedDelay
 	return early && (len(t.offered) > 0 || t.lost())
+}
+
+// billEarlyGap blames the sender only if the playlist shows that its broadcast was ended or replaced.
+// Another gateway that is overloaded can make an early gap too.
+func (p *Pipeline) billEarlyGap(t *transcoding, abandoned bool) {
+	ifEnded, otherwise := p.chargeForGap(t, playlist.ErrFenced, abandoned), p.chargeForGap(t, nil, abandoned)
+	p.onceShown(t, func(view *playlist.View) {
+		if view != nil && (view.Ended || view.Broadcast > t.Header.Broadcast) {
+			p.Fleet.Bill(&t.Segment, nil, ifEnded)
+		} else {
+			p.Fleet.Bill(&t.Segment, nil, otherwise)
+		}
+	})
 }
 
 // billUnfinished is for a segment that was closed early. Its sender bears it, unless some gateway lists the position after all.

@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 // The gaps that are charged need a calm network, and are in e2e's TestAGapThatItsSenderMadeIsCharged.
@@ -47,4 +48,12 @@ func TestASenderIsLateOnlyPastTheBlamedDelay(t *testing.T) {
 	for age, late := range map[time.Duration]bool{blamedDelay: false, blamedDelay + time.Millisecond: true} {
 		require.Equal(t, late, (&transcoding{in: new(ingest.Segment), billing: billing{age: age}}).sentLate(), age)
 	}
+}
+
+func TestAWaitInsideTheGatewayDoesNotMakeASenderLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := segment.Whole(nil, segment.Trailer{Ingested: time.Now().Add(-200 * time.Millisecond)})
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 200*time.Millisecond, ageOnArrival(stream.Snapshot()))
+	})
 }

@@ -103,7 +103,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 
 // passTrailer checks a segment's end, and gives it to the workers once no other gateway can have the position.
 func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.Snapshot, read *reading) error {
-	t.age = time.Since(end.Trailer.Ingested)
+	t.age = ageOnArrival(end)
 	src, err := p.checkSource(t.channel, t.in, end, read)
 	if err == nil {
 		err = p.checkInput(t, src)

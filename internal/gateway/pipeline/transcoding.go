@@ -54,7 +54,7 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if first.Trailer == nil {
 		err = p.checkHeader(channel, in)
 	} else if t.source, err = p.checkSource(channel, in, first, new(reading)); err == nil {
-		header, t.age = new(t.source.Source.Header()), time.Since(t.source.Ingested)
+		header, t.age = new(t.source.Source.Header()), ageOnArrival(first)
 	}
 	if err != nil {
 		return nil, err

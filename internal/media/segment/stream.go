@@ -42,6 +42,8 @@ type Snapshot struct {
 	Err     error
 	// Changed is closed when there is a newer snapshot. It is nil in the last one.
 	Changed <-chan struct{}
+	// TrailerCame is when the stream got its Trailer.
+	TrailerCame time.Time
 }
 
 // A Stream has one writer, who adds frames as they come. Its readers see them in chunks.
@@ -150,5 +152,8 @@ func (s *Stream) show(trailer *Trailer, err error) {
 	} else {
 		close(s.ended)
 	}
-	s.shown = Snapshot{s.written, s.mark, trailer, err, s.changed}
+	s.shown = Snapshot{Prefix: s.written, Mark: s.mark, Trailer: trailer, Err: err, Changed: s.changed}
+	if trailer != nil {
+		s.shown.TrailerCame = time.Now()
+	}
 }
