@@ -145,6 +145,7 @@ func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Read
 		asks.Go(func() {
 			address := others[picked].GetLinkAddress()
 			answers[i], _ = client.AskReadiness(ctx, address) // Nobody is sent to a gateway that does not answer.
+			w.notePeer(others[picked], answers[i])
 			if answers[i] != nil && !own.Money {
 				defer w.passVerdicts(ctx, client, address) // Positions go first, since they have less time.
 			}
@@ -163,9 +164,21 @@ func (w *Watch) noteTrouble(own *vitals.Readiness, others []*v1.Gateway) {
 	silent := func(peer *v1.Gateway) bool {
 		return !peer.GetAbsent() && time.Since(w.Store.Heard(peer.GetName())) > splitSilence
 	}
-	if !own.Money || slices.Contains(own.Groups, false) || w.Playlists.Grace() > time.Second || slices.ContainsFunc(others, silent) {
+	if turnsSendersAway(own) || w.Playlists.Grace() > time.Second || slices.ContainsFunc(others, silent) {
 		w.troubled.Store(int64(time.Since(w.startedAt)))
 	}
+}
+
+// notePeer takes another gateway's answer, which is nil if none came in time. A sender that has left such a gateway comes here late.
+func (w *Watch) notePeer(peer *v1.Gateway, answer *vitals.Readiness) {
+	if !peer.GetAbsent() && (answer == nil || turnsSendersAway(answer)) {
+		w.troubled.Store(int64(time.Since(w.startedAt)))
+	}
+}
+
+// turnsSendersAway reports whether a gateway is full, or lacks some of the ledger.
+func turnsSendersAway(r *vitals.Readiness) bool {
+	return r.Headroom == 0 || !r.Money || slices.Contains(r.Groups, false)
 }
 
 // Calm reports whether the ledger and all gateways have been well for a while, as far as this one can tell.
