@@ -94,10 +94,8 @@ func (c *Client) Preview(ctx context.Context, header *proof.Header, first []byte
 	if end != nil {
 		asked.Ms, asked.Frames = end.DurationMs, end.Frames
 	}
-	return ingest.Persist(ctx, func(ctx context.Context) error {
-		_, err := ask(ctx, c, header.Channel, callPreview, asked)
-		return err
-	})
+	_, err := ask(ctx, c, header.Channel, callPreview, asked)
+	return err
 }
 
 // Start implements ingest.Pipeline.
@@ -150,9 +148,10 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 	return err
 }
 
-// ReadPlaylist implements ingest.Pipeline.
+// ReadPlaylist implements ingest.Pipeline. The view has only the fields of an outline.
 func (c *Client) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
-	return ask(ctx, c, channel, callReadPlaylist, channel)
+	answer, err := ask(ctx, c, channel, callReadPlaylist, channel)
+	return answer.view(), err
 }
 
 // CheckIn tells one gateway that the process is there. It fails if none answers, or if they have no version in common.

@@ -34,7 +34,7 @@ const (
 	callPreview      call[preview, nothing]                      = "/call/preview"
 	callStart        call[start, started]                        = "/call/start"
 	callEnd          call[end, nothing]                          = "/call/end"
-	callReadPlaylist call[string, *playlist.View]                = "/call/playlist"
+	callReadPlaylist call[string, outline]                       = "/call/playlist"
 	callAbort        call[[]byte, nothing]                       = "/call/abort"
 	callWelcome      call[string, nothing]                       = "/call/welcome"
 	callHealth       call[map[string]ingest.HealthNews, nothing] = "/call/health"
@@ -94,6 +94,48 @@ type preview struct {
 	// Ms is 0 unless First is all of the segment.
 	Ms     uint32 `json:"ms,omitempty"`
 	Frames uint32 `json:"frames,omitempty"`
+}
+
+// An outline is as much of a playlist as a new broadcast needs: whether another is on air, and with which tracks.
+type outline struct {
+	Ended   bool           `json:"ended"`
+	Entries []outlineEntry `json:"entries"`
+}
+
+type outlineEntry struct {
+	Time          uint64             `json:"time"`
+	DurationMs    uint32             `json:"duration_ms"`
+	Discontinuity bool               `json:"discontinuity"`
+	Renditions    []outlineRendition `json:"renditions"`
+}
+
+type outlineRendition struct {
+	Width  uint16 `json:"width"`
+	Codecs string `json:"codecs"`
+}
+
+func outlineOf(view *playlist.View) outline {
+	o := outline{Ended: view.Ended}
+	for _, e := range view.Entries {
+		entry := outlineEntry{Time: e.Time, DurationMs: e.DurationMs, Discontinuity: e.Discontinuity}
+		for _, r := range e.Renditions {
+			entry.Renditions = append(entry.Renditions, outlineRendition{r.Width, r.Codecs})
+		}
+		o.Entries = append(o.Entries, entry)
+	}
+	return o
+}
+
+func (o outline) view() *playlist.View {
+	view := &playlist.View{Ended: o.Ended}
+	for _, e := range o.Entries {
+		entry := playlist.Entry{DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: playlist.Listing{Time: e.Time}}
+		for _, r := range e.Renditions {
+			entry.Renditions = append(entry.Renditions, playlist.Rendition{Width: r.Width, Codecs: r.Codecs})
+		}
+		view.Entries = append(view.Entries, entry)
+	}
+	return view
 }
 
 type end struct {

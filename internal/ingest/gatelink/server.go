@@ -198,14 +198,12 @@ func (s *Server) end(ctx context.Context, e end) error {
 	return s.Gateway.End(ctx, e.Channel, e.Broadcast, e.Next)
 }
 
-func (s *Server) readPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+func (s *Server) readPlaylist(ctx context.Context, channel string) (outline, error) {
 	view, err := s.Gateway.ReadPlaylist(ctx, channel)
 	if err != nil {
-		return nil, err
+		return outline{}, err
 	}
-	listed := *view
-	listed.Removed = nil
-	return &listed, nil
+	return outlineOf(view), nil
 }
 
 func (s *Server) abort(ctx context.Context, encoded []byte) error {
