@@ -83,7 +83,7 @@ func (l *link) newAttempt(assign *work.Assign) *attempt {
 	for i := range assign.Tasks {
 		offered := &assign.Tasks[i]
 		t := &task{
-			Offer:   Offer{l.gateway, a.header, offered, work.JobOf(a.header, digest, offered.Profile, l.engine.ID), assign.Basis()},
+			Offer:   Offer{Gateway: l.gateway, Header: a.header, Task: offered, Job: work.JobOf(a.header, digest, offered.Profile, l.engine.ID), Basis: assign.Basis()},
 			attempt: a, cost: min(max(offered.Cost, leastCost), dearestCost),
 		}
 		t.ctx, t.cancel = context.WithCancel(t.into(context.Background()))

@@ -93,8 +93,8 @@ func (w *worker) adopt(ctx context.Context, e *localEngine, claim *proof.Receipt
 	if err != nil {
 		return err
 	}
-	offer := &Offer{Header: new(source.Source.Header()), Job: claim.Job, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
-	switch finding, _, err := w.hear(ctx, e, offer, source, part, evidence.WorkerOutput); {
+	offer := &Offer{Header: new(source.Source.Header()), Job: claim.Job, Part: part, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
+	switch finding, _, err := w.hear(ctx, e, offer, source, evidence.WorkerOutput); {
 	case errors.Is(err, engine.ErrBadSource), err == nil && finding.Output == claim.Output:
 		w.docket.Rule(claim, docket.Cleared)
 	case err == nil:

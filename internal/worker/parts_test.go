@@ -182,8 +182,8 @@ func TestAPartConvictsOnlyIfItsMarkAloneDecidesItsBytes(t *testing.T) {
 			cfg: Config{Dir: w.cfg.Dir, search: c.search, patience: patience{mark: c.patience}}, network: w.network, id: w.id, ledger: w.ledger, alive: t.Context(),
 			unfiled: map[*work.Verdict]struct{}{}, hearing: map[proof.Receipt]int{}, cases: map[proof.Key]*caseFile{},
 		}
-		offer := &Offer{Header: &header, Job: job, Task: &work.Task{Profile: profile, Claims: []proof.Receipt{claim}}}
-		_, _, err := referee.hear(t.Context(), &localEngine{Engine: c.engine, installed: w.honest}, offer, c.part.Expect, c.part, nil)
+		offer := &Offer{Header: &header, Job: job, Part: c.part, Task: &work.Task{Profile: profile, Claims: []proof.Receipt{claim}}}
+		_, _, err := referee.hear(t.Context(), &localEngine{Engine: c.engine, installed: w.honest}, offer, c.part.Expect, nil)
 		require.NoError(t, err, c.name)
 		referee.background.Wait()
 		require.Len(t, w.ledger.convicted, c.convictions, c.name)

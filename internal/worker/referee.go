@@ -23,7 +23,7 @@ import (
 // settle answers a gateway's dispute. A fault of this machine's decides nothing: the dispute is declined, so that it is tried again.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
-	t.conclude(w.hear(w.alive, l.engine, &t.Offer, source, nil, nil))
+	t.conclude(w.hear(w.alive, l.engine, &t.Offer, source, nil))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.settling -= t.cost; t.settling {
@@ -35,7 +35,7 @@ func (t *task) settle(source *validate.Expectation) {
 // hear makes a disputed job's output, and convicts whoever signed another. Damage in the source convicts nobody.
 // If the claims are for a part, source is that part's input, and the output is its media.
 // claimed is the output of a dispute's only claim, if the referee has it.
-func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source *validate.Expectation, part *validate.Part, claimed []byte) (proof.Receipt, []byte, error) {
+func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source *validate.Expectation, claimed []byte) (proof.Receipt, []byte, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	claims, finding := offer.Task.Claims, proof.Receipt{Job: offer.Job, Worker: w.id.Key()}
@@ -55,8 +55,10 @@ func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source 
 		return finding, nil, err
 	}
 	evidence := &pb.Evidence{SourceStatement: canon.Marshal(&source.Source), Source: source.Data, RefereeOutput: whole, WorkerOutput: claimed}
-	if finding.Job.Source = proof.Digest(w.network.Key, &source.Source); part != nil {
-		finding.Job.Source, evidence.SourceStatement, evidence.RefereeOutput = part.ID(w.network.Key), canon.Marshal(part), part.Media(offer.Job.Profile, whole)
+	finding.Job.Source = proof.Digest(w.network.Key, &source.Source)
+	if part := offer.Part; part != nil {
+		finding.Job.Source = part.ID(w.network.Key)
+		evidence.SourceStatement, evidence.RefereeOutput = canon.Marshal(part), part.Media(offer.Job.Profile, whole)
 	}
 	output := evidence.RefereeOutput
 	finding.Output = proof.Sum(output)
@@ -66,8 +68,8 @@ func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source 
 			continue
 		}
 		reason := doubt(whole)
-		if reason == nil && part != nil && part.Mark != nil {
-			reason = w.doubtMark(ctx, e, offer, part, output)
+		if reason == nil && offer.Part != nil && offer.Part.Mark != nil {
+			reason = w.doubtMark(ctx, e, offer, output)
 		}
 		switch {
 		case errors.Is(reason, engine.ErrDamaged):
@@ -84,7 +86,8 @@ func (w *worker) hear(ctx context.Context, e *localEngine, offer *Offer, source 
 
 // doubtMark returns ErrDamaged unless an engine makes a part's media from its mark's bytes while it still waits for more.
 // One that wants more could make another part of whatever the accused was sent next, and a sender could frame it so.
-func (w *worker) doubtMark(ctx context.Context, e *localEngine, offer *Offer, part *validate.Part, media []byte) error {
+func (w *worker) doubtMark(ctx context.Context, e *localEngine, offer *Offer, media []byte) error {
+	part := offer.Part
 	dependent := fmt.Errorf("%w: its part %d depends on what follows its mark", engine.ErrDamaged, part.Index)
 	if !part.Expect.Finishes(offer.Job.Profile, int(part.Index)) {
 		return dependent

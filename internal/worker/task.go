@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -24,6 +25,8 @@ type Offer struct {
 	Job proof.Job
 	// Basis is that of its first price.
 	Basis work.Basis
+	// Part is set in a dispute about one part.
+	Part *validate.Part
 }
 
 type offerKey struct{}

@@ -105,6 +105,7 @@ func (c *checker) acquit(t *task) {
 // A wrong output keeps its ticket: the ledger holds a convict's wins, and pays them only if the conviction is overturned.
 func (c *checker) rule(verdict *task) {
 	for _, claim := range verdict.claims {
+		claim.clearPartIfWithin(verdict)
 		if c.endDispute(claim, claim.agrees(verdict)); !claim.agrees(verdict) {
 			if claim.worker.Banned {
 				c.counts.FoundWrong++

@@ -70,6 +70,13 @@ func (t *task) clearPart(part *Output) {
 	}
 }
 
+// clearPartIfWithin clears an accused part that was cut from a whole output which a referee has made too.
+func (t *task) clearPartIfWithin(verdict *task) {
+	if part := t.accusedPart; part != nil && !part.Malformed && !part.Missing && !t.output.Missing && t.agrees(verdict) {
+		t.clearPart(part)
+	}
+}
+
 // passedPart returns a copy of a job's next part that needs no more checking, or nil. Its maker's earlier parts
 // are the ones that were handed over, so two outputs are never spliced.
 func (c *checker) passedPart(j *job, index int) *Output {

@@ -137,6 +137,17 @@ func TestAWrongPartIsDisputedAndARefereeGoesOn(t *testing.T) {
 	}
 }
 
+func TestARulingOnTheWholeOutputClearsTheHonestPartysPart(t *testing.T) {
+	w := partsWorld(t, 3)
+	w.fleet[3].MakesParts = false // As when the referee's only task is the dispute.
+	o, log := w.streamParts(true)
+	_, first := w.holder(o)
+	first.spoilPart, first.wrong = wrongPart(5), true
+	w.run(segmentTime + gapAfter)
+	require.Equal(t, 4, log.accused, "each party's last part, and its whole output")
+	require.Equal(t, 2, log.cleared)
+}
+
 func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
 	w := partsWorld(t, 3)
 	o, log := w.streamParts(false)

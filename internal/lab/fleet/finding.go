@@ -14,7 +14,9 @@ func (a *agent) watchDispute(offer *worker.Offer, r engine.Rendition) engine.Ren
 	}
 	done := r.Done
 	r.Done = func(output []byte, err error) {
-		if err == nil {
+		if err == nil && offer.Part != nil {
+			a.noteRun(offer, proof.Sum(offer.Part.Media(r.Profile, output)))
+		} else if err == nil {
 			a.noteRun(offer, proof.Sum(output))
 		}
 		done(output, err)

@@ -24,6 +24,7 @@ func (s *Scenario) check() error {
 	need(n.MTU >= 1280 && n.MTU <= 65535, "network.mtu must be from 1280 to 65535")
 	need(len(s.Service.Ms) == len(proof.DefaultLadder()), "service.ms needs %d times, one for each rendition", len(proof.DefaultLadder()))
 	need(s.Settings.CheckPercent >= 5 && s.Settings.CheckPercent <= 100, "settings.check_percent must be from 5 to 100")
+	need(s.Settings.LowLatencyShare >= 0 && s.Settings.LowLatencyShare <= 1, "settings.low_latency_share must be from 0 to 1")
 	need(s.Operators.Count > 0, "operators.count must be above 0")
 	need(s.Viewers.Crowd >= 0 && s.Viewers.CrowdFromS >= 0, "viewers.crowd and crowd_from_s cannot be negative")
 	need(s.Viewers.Count >= 0 && s.Viewers.HotShare >= 0 && s.Viewers.HotShare <= 1, "viewers needs a count from 0 up, and a hot_share from 0 to 1")
