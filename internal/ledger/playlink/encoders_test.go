@@ -33,22 +33,24 @@ func TestAReportReachesAStandbyAtAnotherGateway(t *testing.T) {
 
 func TestAFailoverWaitsOnlyForTheSegmentsOfALivingGateway(t *testing.T) {
 	for dies, want := range map[bool]string{true: "0g /1", false: "0 /1"} {
-		simnet.Test(t, func(t *testing.T) {
-			c, a, b := twoGateways(t)
-			a.start("c", 1)
-			ingested := time.Now()
-			a.open(source("c", 1, 0), ingested)
-			a.freeze(dies, c.hosts...)
-			time.Sleep(1500 * time.Millisecond)
+		t.Run(want, func(t *testing.T) {
+			simnet.Test(t, func(t *testing.T) {
+				c, a, b := twoGateways(t)
+				a.start("c", 1)
+				ingested := time.Now()
+				a.open(source("c", 1, 0), ingested)
+				a.freeze(dies, c.hosts...)
+				time.Sleep(1500 * time.Millisecond)
 
-			standby := playlist.Sender{Switch: playlist.Switch{Reason: playlist.Failover, Replaces: 1}}
-			_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{2}, Ladder: proof.DefaultLadder(), Sender: standby})
-			require.NoError(t, err)
-			require.True(t, b.list(source("c", 2, 1), time.Now()))
-			if !dies {
-				require.True(t, a.list(source("c", 1, 0), ingested))
-			}
-			require.Equal(t, want, b.playlist(nil))
+				standby := playlist.Sender{Switch: playlist.Switch{Reason: playlist.Failover, Replaces: 1}}
+				_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{2}, Ladder: proof.DefaultLadder(), Sender: standby})
+				require.NoError(t, err)
+				require.True(t, b.list(source("c", 2, 1), time.Now()))
+				if !dies {
+					require.True(t, a.list(source("c", 1, 0), ingested))
+				}
+				require.Equal(t, want, b.playlist(nil))
+			})
 		})
 	}
 }
