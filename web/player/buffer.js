@@ -5,6 +5,7 @@
 /** @import { FragmentLoaderContext, Loader, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js" */
 /** @import { Segment } from "./feed.js" */
 import Hls, { Events, LoaderContextType, LoadStats } from "hls.js";
+import { repeatLonePicture } from "./lonepicture.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
 import { tracksOf } from "./tracks.js";
 
@@ -150,7 +151,7 @@ export class MediaBuffer {
     }
     const { sn } = /** @type {FragmentLoaderContext} */ (context).frag;
     const segment = this.#segments.find(({ number }) => number === sn);
-    if (segment) answer(segment.bytes.slice().buffer);
+    if (segment) answer(repeatLonePicture(segment.bytes, segment.seconds).buffer);
     else this.#fatal = true;
   }
 

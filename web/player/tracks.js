@@ -19,20 +19,31 @@ function streamTypes(table) {
 }
 
 /**
+ * Yields the packets of MPEG-TS. They share its memory.
+ * @param {Uint8Array} segment
+ */
+export function* packetsOf(segment) {
+  for (let at = 0; at + packetBytes <= segment.length; at += packetBytes) {
+    const bytes = segment.subarray(at, at + packetBytes);
+    const adaptationBytes = bytes[3] & 0x20 ? 1 + bytes[4] : 0;
+    const payload = bytes.subarray(4 + adaptationBytes);
+    const startsUnit = (bytes[1] & 0x40) !== 0;
+    const startsPicture = startsUnit && payload[2] === 1 && (payload[3] & 0xf0) === 0xe0;
+    yield { bytes, payload, startsUnit, startsPicture, pid: ((bytes[1] & 0x1f) << 8) | bytes[2] };
+  }
+}
+
+/**
  * Returns the stream type of an MPEG-TS segment's video and of its audio, or 0 for one of which it has no frame.
  * @param {Uint8Array} segment
  */
 export function tracksOf(segment) {
   const tracks = { video: 0, audio: 0 };
   let types = new Map();
-  for (let at = 0; at + packetBytes <= segment.length; at += packetBytes) {
-    const startsUnit = segment[at + 1] & 0x40;
+  for (const { payload, pid, startsUnit, startsPicture } of packetsOf(segment)) {
     if (!startsUnit) continue;
-    const pid = ((segment[at + 1] & 0x1f) << 8) | segment[at + 2];
-    const adaptationBytes = segment[at + 3] & 0x20 ? 1 + segment[at + 4] : 0;
-    const payload = segment.subarray(at + 4 + adaptationBytes, at + packetBytes);
     const table = payload.subarray(1 + payload[0]);
-    if (types.has(pid)) tracks[(payload[3] & 0xf0) === 0xe0 ? "video" : "audio"] = types.get(pid);
+    if (types.has(pid)) tracks[startsPicture ? "video" : "audio"] = types.get(pid);
     else if (table[0] === programMapTable) types = streamTypes(table);
   }
   return tracks;

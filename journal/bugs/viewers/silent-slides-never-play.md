@@ -1,12 +1,17 @@
-# Silent video with one picture in a segment does not play
+# Silent video with one picture in a segment did not play
 
-**Found by** a model-run test of the clients, in Chromium. `21d8135` has it too. It is open.
+**Found by** a model-run test of the clients, in Chromium. `21d8135` has it too.
 
-**How it shows.** A stream has no sound, and a picture every 2 s. Every segment is listed, and the player says "Loading" throughout. After 32 s the browser holds 0.57 s. At one picture a second it plays.
+**How it showed.** A stream has no sound, and a picture every 2 s. Every segment was listed, and the player said "Loading" throughout. After 32 s the browser held 0.57 s. At one picture a second it played.
 
-**Cause.** MPEG-TS gives a picture no length, so hls.js takes it from the next picture of the same segment. A lone one gets a thirtieth of a second, and the next segment is moved up to close the hole. This is from the buffer's ranges, and was not traced in hls.js.
+**Cause.** MPEG-TS gives a picture no length, so hls.js takes it from the next picture of the same segment. A lone one gets a thirtieth of a second, and the next segment is moved up to close the hole.
 
-**Why it stays.** No fix was tried. The ffmpeg engine already fills slow video to ten pictures a second, but only where there is sound. Doing so for all video changes the recipe, so every build becomes a new engine and every fleet must move, and `source` would still not play.
-Ingest could repeat a lone picture, but only a keyframe can be repeated safely, and the manual says that each frame is shown once.
+| Fix | Why not |
+|---|---|
+| The ffmpeg engine fills all slow video, as it does where there is sound | That changes the recipe, so every build becomes a new engine and every fleet must move. `source` would still not play |
+| Ingest repeats a lone picture | Only a keyframe can be repeated safely, and a source's picture need not be one |
+| **The player repeats it, after verifying the segment** | Built: `web/player/lonepicture.js`. A rendition's first picture is always a keyframe |
 
-**Test.** `TestPlayerHasRoomForSilentVideoOfOnePictureASegment` is marked as failing.
+Stock hls.js is not helped. The first fix would do that, at the next change of the recipe.
+
+**Test.** `TestPlayerHasRoomForSilentVideoOfOnePictureASegment`.
