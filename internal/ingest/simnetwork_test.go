@@ -72,6 +72,8 @@ type simNetwork struct {
 	life       context.Context
 	end        context.CancelFunc
 	background sync.WaitGroup
+	// A call waits for the ledger for up to callPatience. A segment takes the workers at least leastWork.
+	callPatience, leastWork time.Duration
 
 	mu       sync.Mutex
 	delays   *rand.Rand
@@ -95,7 +97,7 @@ type simNetwork struct {
 func newSimNetwork(t *testing.T, seed uint64) *simNetwork {
 	n := &simNetwork{
 		t: t, born: time.Now().Add(-time.Hour), delays: rand.New(rand.NewPCG(seed, 2)), machine: playlist.NewMachine(), view: new(playlist.View),
-		offers: map[proof.Hash]*simPosition{}, firstPositions: map[int64]firstPosition{},
+		offers: map[proof.Hash]*simPosition{}, firstPositions: map[int64]firstPosition{}, callPatience: 2500 * time.Millisecond,
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	for i := range n.gateways {
@@ -435,7 +437,7 @@ func (g *simGateway) reachesLedger() bool {
 // call is playlink's: it outlasts a short outage, and a command whose answer is lost may have taken effect.
 func (g *simGateway) call(cmd *pb.Command, about time.Time, applied func(playlist.Result)) (playlist.Result, error) {
 	cmd.Clock, cmd.ClockMs = g.clock, g.ms(about)
-	for began := time.Now(); g.run() && time.Since(began) < 2500*time.Millisecond; time.Sleep(50 * time.Millisecond) {
+	for began := time.Now(); g.run() && time.Since(began) < g.callPatience; time.Sleep(50 * time.Millisecond) {
 		time.Sleep(g.delay(4 * time.Millisecond))
 		if !g.reachesLedger() {
 			continue
@@ -559,7 +561,7 @@ func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.
 		skip := &pb.Command{Op: &pb.Command_Skip{Skip: &pb.Skip{Broadcast: seg.Broadcast, Next: uint64(s.Overdue)}}}
 		g.background.Go(func() { _, _ = g.call(skip, time.Now(), nil) })
 	}
-	time.Sleep(g.delay(300 * time.Millisecond))
+	time.Sleep(g.leastWork + g.delay(300*time.Millisecond))
 	listing := &pb.Listing{Proof: digest[:], Renditions: []*pb.Rendition{{Name: proof.DefaultLadder()[0].Name}}}
 	decided, err := g.call(&pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: listing, Checked: true}}}, whole.Ingested, nil)
 	return decided.Entry, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -53,6 +54,8 @@ type body struct {
 	reading lock
 	source  io.Reader
 	date    func() arrival
+	// isReadAhead says that readAhead has been called.
+	isReadAhead atomic.Bool
 
 	mu sync.Mutex
 	// pieces has all size bytes so far, unless they were dropped.
@@ -96,6 +99,16 @@ func (b *body) open() (io.Reader, error) {
 		return nil, errNotKept
 	}
 	return &bodyReader{body: b}, nil
+}
+
+// readAhead reads a body that has to wait, so that its arrival is dated and its sender is not held up. It stops while all can still be kept.
+func (b *body) readAhead() {
+	if b.isReadAhead.Swap(true) {
+		return
+	}
+	if content, err := b.open(); err == nil {
+		_, _ = io.CopyN(io.Discard, content, maxKeptBytes/2) // The next reader meets any error.
+	}
 }
 
 type bodyReader struct {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -123,8 +124,9 @@ func (c *channel) knownOwner() string {
 
 // claim asks the playlist group, and remembers the owner.
 func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	defer c.server.AfterAwake(claimTimeout, cancel)()
 	uploads, err := c.server.gateway.ClaimUploads(ctx, c.name, claim)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
@@ -151,7 +153,22 @@ func (c *channel) serve(w http.ResponseWriter, r *request) error {
 		return err
 	}
 	defer reply.close()
+	if f.overtakenByRetry {
+		c.backdate(f, reply.serial)
+	}
 	return c.respond(w, f, reply)
+}
+
+// backdate gives an upload the deadline of its first try. The retry may still be on its way to a position.
+func (c *channel) backdate(firstTry *file, serial uint64) {
+	for ; ; time.Sleep(askEvery) {
+		age := time.Since(firstTry.arrival.at)
+		uploads, err := c.claim(playlist.UploadClaim{FirstTry: &playlist.FirstTry{Serial: serial, Hash: firstTry.described.Hash, Age: age}})
+		applied := err == nil && slices.ContainsFunc(uploads.Records, func(r playlist.UploadRecord) bool { return r.Serial == serial })
+		if applied || c.server.Awake().Sub(firstTry.readAt) > playlist.Deadline {
+			return
+		}
+	}
 }
 
 // take reads a file, and cuts it in its turn unless it was taken before or is refused.

@@ -103,6 +103,9 @@ func (c *channel) cut(b *ingest.Broadcast, f *file, e *entry, from int) {
 
 // repeat answers a file that was taken before. It is cut again if it got no position, or if it has one that an earlier owner may never decide.
 func (c *channel) repeat(f *file, e *entry) (reply, error) {
+	if f.overtakenByRetry = e.arrived.Sub(f.arrival.at) > overtaking; f.overtakenByRetry {
+		e.arrived = f.arrival.at
+	}
 	switch {
 	case e.answer == nil && e.Resumable:
 		return c.resume(f, e)

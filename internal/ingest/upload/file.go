@@ -31,6 +31,8 @@ type file struct {
 	arrival arrival
 	// readLate says that it had reached a gateway long before it was read here.
 	readLate bool
+	// overtakenByRetry says that it was held up, and that a later try of the same upload was taken meanwhile.
+	overtakenByRetry bool
 
 	// It joined the queue at joined, and was whole at readAt, which the queue's lock guards. Both are on the clock of ingest.Server.Awake.
 	joined, readAt time.Time

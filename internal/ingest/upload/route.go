@@ -27,6 +27,8 @@ const (
 	askEvery = 100 * time.Millisecond
 	// maxMoves bounds how often one request follows its channel to another owner.
 	maxMoves = 6
+	// An owner is excused up to maxExcuses forwards that failed while this gateway was paused or starved itself.
+	maxExcuses = 3
 
 	// statusDeclined tells a gateway that forwarded a request to serve that elsewhere.
 	statusDeclined = http.StatusMisdirectedRequest
@@ -83,13 +85,18 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 				return err
 			}
 			time.Sleep(askEvery)
+			moves = 0 // An owner that has failed cannot be replaced until the group answers.
 			continue
 		case name == s.name:
 			err = c.serve(w, r)
 		case r.role == owner:
 			return errMoved
 		default:
-			failed, err = name, c.forwardToOwner(w, r, name)
+			sent := s.ArrivalBefore(0, 0)
+			err = c.forwardToOwner(w, r, name)
+			if ownFault := s.Unread(sent) > overtaking && moves < maxExcuses; !ownFault {
+				failed = name
+			}
 		}
 		if !errors.Is(err, errMoved) && !errors.Is(err, errDeclined) && !errors.Is(err, ingest.ErrStopping) {
 			return err
@@ -117,6 +124,8 @@ func (c *channel) findOwner(r *request, failed string) (string, error) {
 	if r.role == owner {
 		claim = playlist.UploadClaim{} // If the channel has no owner now, the sender's own gateway is the better one.
 	}
+	slowAnswer := time.AfterFunc(time.Until(r.Came.At.Add(askEvery)), r.body.readAhead)
+	defer slowAnswer.Stop()
 	uploads, err := c.claim(claim)
 	if err != nil {
 		return "", err

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,10 +24,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
 //	skip BROADCAST NEXT            lease, note, dispute or abort BROADCAST POSITION HEADER
-//	bar ENDS                       claim (the uploads)      ask (who has them)
+//	bar ENDS                       claim (the uploads)      ask (who has them)      tried MS (an upload was first sent that long ago)
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=SERIAL, part=INDEX, last=1,
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=SERIAL, hash=N, part=INDEX, last=1,
 // epoch=N, displaces=GATEWAY, renew=1, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, partial=1, sole=1, stale=1, suspended=1, fresh=1, and for elect, lost=GATEWAY
 // and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
@@ -88,8 +89,11 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd.GetStart().UploadEpoch = uint64(option["epoch"])
 		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"]), Switch{}}.Proto()
 	case "claim":
-		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1}
+		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1, nil}
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
+	case "tried":
+		try := FirstTry{Serial: uint64(option["upload"]), Hash: uint64(option["hash"]), Age: time.Duration(number(words[1])) * time.Millisecond}
+		cmd.Op = &pb.Command_UploadClaim{UploadClaim: UploadClaim{FirstTry: &try}.Proto()}
 	case "ask":
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: new(pb.UploadClaim)}
 	case "bar":

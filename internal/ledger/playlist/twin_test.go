@@ -81,7 +81,10 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "list":
 		return decideOf(cmd, listingBy("gateway"), l.machine.Now()+30_000)
 	case "claim":
-		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew")}
+		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew"), nil}
+		if rapid.Bool().Draw(t, "first try") {
+			claim.FirstTry = &FirstTry{part.Serial, part.File.Hash, Deadline / 2}
+		}
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
 	case "end":
 		return newEnd(name, broadcast, p)

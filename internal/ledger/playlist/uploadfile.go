@@ -81,6 +81,15 @@ type UploadClaim struct {
 	Displaces string
 	// Renew asks an owner's next epoch, so that nothing which it sent earlier can still get a position.
 	Renew bool
+	// FirstTry, if set, brings an upload's deadline forward.
+	FirstTry *FirstTry
+}
+
+// A FirstTry is a request that was held up at a gateway, while a retry of it got the position.
+type FirstTry struct {
+	// Serial and Hash are those of the upload's record.
+	Serial, Hash uint64
+	Age          time.Duration
 }
 
 // Uploads answers an UploadClaim.

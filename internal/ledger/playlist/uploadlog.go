@@ -82,6 +82,9 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 		u.handedOver = u.handedOver || changes && !vacant
 		u.owner, u.clock, u.heard = claim.Gateway, clock, now
 	}
+	if claim.FirstTry != nil {
+		ch.backdateUpload(now, claim.FirstTry)
+	}
 	answer := &Uploads{
 		Owner: u.owner, Epoch: u.epoch, HandedOver: u.handedOver, Broadcast: Broadcast{ch.broadcast.Number, ch.next()},
 		Quiet: now.since(ch.heard), Idle: idle,
@@ -95,6 +98,21 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 		answer.Records = append(answer.Records, ch.describeUpload(now, &u.records[i]))
 	}
 	return answer
+}
+
+// backdateUpload gives an upload's first position the deadline of its first try, if that is sooner.
+func (ch *channel) backdateUpload(now Time, try *pb.FirstTry) {
+	record, found := ch.uploadLog.find(try.Serial)
+	first := slices.IndexFunc(ch.pending, func(s slot) bool { return s.binding.serial == try.Serial && s.binding.index == 0 })
+	if !found || first < 0 || ch.uploadLog.records[record].File.Hash != try.Hash {
+		return
+	}
+	s := &ch.pending[first]
+	deadline := min(s.deadline, deadlineAt(now, 0, int64(try.AgeMs)))
+	if s.opened() {
+		s.ingested.Ms -= int64(s.deadline - deadline) // A new leader works the deadline out from this.
+	}
+	s.deadline = deadline
 }
 
 func (t Time) since(earlier Time) time.Duration {

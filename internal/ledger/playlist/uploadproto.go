@@ -11,7 +11,11 @@ import (
 
 // Proto returns the claim's message.
 func (c UploadClaim) Proto() *pb.UploadClaim {
-	return &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew}
+	claim := &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew}
+	if try := c.FirstTry; try != nil {
+		claim.FirstTry = &pb.FirstTry{Serial: try.Serial, Hash: try.Hash, AgeMs: uint32(min(try.Age, Deadline).Milliseconds())}
+	}
+	return claim
 }
 
 func (f *UploadFile) proto() *pb.UploadFile {

@@ -29,6 +29,7 @@ type UploadClaim struct {
 	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway" json:"gateway,omitempty"`
 	Displaces     string                 `protobuf:"bytes,2,opt,name=displaces" json:"displaces,omitempty"`
 	Renew         bool                   `protobuf:"varint,3,opt,name=renew" json:"renew,omitempty"`
+	FirstTry      *FirstTry              `protobuf:"bytes,4,opt,name=first_try,json=firstTry" json:"first_try,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +85,74 @@ func (x *UploadClaim) GetRenew() bool {
 	return false
 }
 
+func (x *UploadClaim) GetFirstTry() *FirstTry {
+	if x != nil {
+		return x.FirstTry
+	}
+	return nil
+}
+
+// FirstTry says how long ago an upload first reached a gateway, if a retry of it got its position.
+type FirstTry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial" json:"serial,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash" json:"hash,omitempty"`
+	AgeMs         uint32                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs" json:"age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstTry) Reset() {
+	*x = FirstTry{}
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstTry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstTry) ProtoMessage() {}
+
+func (x *FirstTry) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstTry.ProtoReflect.Descriptor instead.
+func (*FirstTry) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FirstTry) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *FirstTry) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *FirstTry) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
 // Uploads answers an UploadClaim.
 type Uploads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -105,7 +174,7 @@ type Uploads struct {
 
 func (x *Uploads) Reset() {
 	*x = Uploads{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[1]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +186,7 @@ func (x *Uploads) String() string {
 func (*Uploads) ProtoMessage() {}
 
 func (x *Uploads) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[1]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +199,7 @@ func (x *Uploads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Uploads.ProtoReflect.Descriptor instead.
 func (*Uploads) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{1}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Uploads) GetOwner() string {
@@ -236,7 +305,7 @@ type UploadFile struct {
 
 func (x *UploadFile) Reset() {
 	*x = UploadFile{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[2]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +317,7 @@ func (x *UploadFile) String() string {
 func (*UploadFile) ProtoMessage() {}
 
 func (x *UploadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[2]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +330,7 @@ func (x *UploadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadFile.ProtoReflect.Descriptor instead.
 func (*UploadFile) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{2}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UploadFile) GetSender() uint32 {
@@ -354,7 +423,7 @@ type UploadPart struct {
 
 func (x *UploadPart) Reset() {
 	*x = UploadPart{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +435,7 @@ func (x *UploadPart) String() string {
 func (*UploadPart) ProtoMessage() {}
 
 func (x *UploadPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +448,7 @@ func (x *UploadPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadPart.ProtoReflect.Descriptor instead.
 func (*UploadPart) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UploadPart) GetEpoch() uint64 {
@@ -440,7 +509,7 @@ type UploadRecord struct {
 
 func (x *UploadRecord) Reset() {
 	*x = UploadRecord{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +521,7 @@ func (x *UploadRecord) String() string {
 func (*UploadRecord) ProtoMessage() {}
 
 func (x *UploadRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +534,7 @@ func (x *UploadRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRecord.ProtoReflect.Descriptor instead.
 func (*UploadRecord) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UploadRecord) GetSerial() uint64 {
@@ -576,7 +645,7 @@ type UploadLog struct {
 
 func (x *UploadLog) Reset() {
 	*x = UploadLog{}
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +657,7 @@ func (x *UploadLog) String() string {
 func (*UploadLog) ProtoMessage() {}
 
 func (x *UploadLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_uploads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +670,7 @@ func (x *UploadLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadLog.ProtoReflect.Descriptor instead.
 func (*UploadLog) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_uploads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UploadLog) GetOwner() string {
@@ -664,11 +733,16 @@ var File_tombola_playlist_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\"[\n" +
+	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\"\x97\x01\n" +
 	"\vUploadClaim\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1c\n" +
 	"\tdisplaces\x18\x02 \x01(\tR\tdisplaces\x12\x14\n" +
-	"\x05renew\x18\x03 \x01(\bR\x05renew\"\xdc\x02\n" +
+	"\x05renew\x18\x03 \x01(\bR\x05renew\x12:\n" +
+	"\tfirst_try\x18\x04 \x01(\v2\x1d.tombola.playlist.v1.FirstTryR\bfirstTry\"M\n" +
+	"\bFirstTry\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x15\n" +
+	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\xdc\x02\n" +
 	"\aUploads\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -743,25 +817,27 @@ func file_tombola_playlist_v1_uploads_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_uploads_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_uploads_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tombola_playlist_v1_uploads_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tombola_playlist_v1_uploads_proto_goTypes = []any{
 	(*UploadClaim)(nil),  // 0: tombola.playlist.v1.UploadClaim
-	(*Uploads)(nil),      // 1: tombola.playlist.v1.Uploads
-	(*UploadFile)(nil),   // 2: tombola.playlist.v1.UploadFile
-	(*UploadPart)(nil),   // 3: tombola.playlist.v1.UploadPart
-	(*UploadRecord)(nil), // 4: tombola.playlist.v1.UploadRecord
-	(*UploadLog)(nil),    // 5: tombola.playlist.v1.UploadLog
+	(*FirstTry)(nil),     // 1: tombola.playlist.v1.FirstTry
+	(*Uploads)(nil),      // 2: tombola.playlist.v1.Uploads
+	(*UploadFile)(nil),   // 3: tombola.playlist.v1.UploadFile
+	(*UploadPart)(nil),   // 4: tombola.playlist.v1.UploadPart
+	(*UploadRecord)(nil), // 5: tombola.playlist.v1.UploadRecord
+	(*UploadLog)(nil),    // 6: tombola.playlist.v1.UploadLog
 }
 var file_tombola_playlist_v1_uploads_proto_depIdxs = []int32{
-	4, // 0: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
-	2, // 1: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
-	2, // 2: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
-	4, // 3: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: tombola.playlist.v1.UploadClaim.first_try:type_name -> tombola.playlist.v1.FirstTry
+	5, // 1: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
+	3, // 2: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
+	3, // 3: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
+	5, // 4: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_uploads_proto_init() }
@@ -775,7 +851,7 @@ func file_tombola_playlist_v1_uploads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_uploads_proto_rawDesc), len(file_tombola_playlist_v1_uploads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,59 @@
+package ingest_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// This file has uploads that a gateway holds, since it cannot get them to their channel's owner.
+
+// expectStatus uploads a piece of 2 s to a gateway.
+func (n *simNetwork) expectStatus(status, gateway, number int) {
+	g, w := n.gateway(gateway), httptest.NewRecorder()
+	g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, fmt.Sprintf("/live/%s/%d.ts", key, number), bytes.NewReader(piece(number, 2000))))
+	assert.Equal(n.t, status, w.Code, "upload %d at gateway %d: %s", number, gateway, w.Body)
+}
+
+func TestAnUploadIsHeldWhileItsOwnerAndTheLedgerAreBothDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		n.callPatience = time.Millisecond // The ledger's nodes are dead, so a call fails at once.
+		n.expectStatus(http.StatusOK, 0, 0)
+		n.expectStatus(http.StatusOK, 1, 1)
+		var faults sync.WaitGroup
+		faults.Go(func() { n.inflict(outage, 0, 5*time.Second) })
+		faults.Go(func() { n.inflict(kill, 0, 9*time.Second) })
+		time.Sleep(2 * time.Second)
+		n.expectStatus(http.StatusOK, 1, 2)
+		faults.Wait()
+		assert.Len(t, n.shown, 3)
+	})
+}
+
+func TestARetryThatOvertakesItsFirstTryHasThatOnesDeadline(t *testing.T) {
+	const retriedAfter = 2500 * time.Millisecond
+	for work, status := range map[time.Duration]int{3100 * time.Millisecond: http.StatusOK, 3700 * time.Millisecond: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newSimNetwork(t, 1)
+			defer n.close()
+			n.leastWork = work
+			n.expectStatus(http.StatusOK, 0, 0)
+			var held sync.WaitGroup
+			held.Go(func() { n.inflict(cutFromLedger, 1, 2900*time.Millisecond) })
+			synctest.Wait()
+			held.Go(func() { n.expectStatus(status, 1, 1) })
+			time.Sleep(retriedAfter)
+			n.expectStatus(status, 0, 1)
+			held.Wait()
+		})
+	}
+}
