@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -16,7 +17,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
+
+var wrapAfter = flag.Float64("wrap-after", 13.3, "the second of the film at which its timestamps wrap")
 
 // usualWindowSpec has the window that gateways have by default.
 var usualWindowSpec = cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2, Customize: func(n *cluster.Node) {
@@ -46,17 +50,16 @@ func openStockPlayers(t *testing.T) stockPlayers {
 
 func (s stockPlayers) watch(c channel) { s.eval(fmt.Sprintf("watch(%q)", c.PlaylistURL)) }
 
-// reach waits until these players, or all if none is named, have shown a second of the film or a later one.
-func (s stockPlayers) reach(second int, names ...string) (reports map[string]stockReport) {
+// reach waits until all players have shown a second of the film or a later one.
+func (s stockPlayers) reach(second int) (reports map[string]stockReport) {
 	s.t.Helper()
 	defer func() { s.t.Logf("waiting for second %d: %+v", second, reports) }()
 	eventually(s.t, fmt.Sprint("the players to show second ", second), func() bool {
 		var err error
 		reports, err = chromedp.Run(s.tab, chromedp.Evaluate[map[string]stockReport]("reports"))
 		require.NoError(s.t, err)
-		for name, r := range reports {
-			awaited := len(names) == 0 || slices.Contains(names, name)
-			if awaited && (len(r.Shown) == 0 || slices.Max(r.Shown) < second) {
+		for _, r := range reports {
+			if len(r.Shown) == 0 || slices.Max(r.Shown) < second {
 				return false
 			}
 		}
@@ -67,7 +70,7 @@ func (s stockPlayers) reach(second int, names ...string) (reports map[string]sto
 
 // playFilm sends a part of a film whose brightness tells its second, in real time.
 func playFilm(t *testing.T, from int, seconds float64, output ...string) *cluster.Process {
-	film := samples.Encode(t, "film.mp4", fmt.Sprintf("-f lavfi -i nullsrc=s=160x90:r=30,geq=lum=20+3*(%d+floor(T)):cb=128:cr=128 %s -t %f -c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -bf 0 -pix_fmt yuv420p", from, withSound, seconds))
+	film := samples.Encode(t, "film.flv", fmt.Sprintf("-f lavfi -i nullsrc=s=160x90:r=30,geq=lum=20+3*(%d+floor(T)):cb=128:cr=128 %s -t %f -c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -bf 0 -pix_fmt yuv420p", from, withSound, seconds))
 	return background(t, exec.Command("ffmpeg", append([]string{"-v", "error", "-nostdin", "-re", "-i", film, "-c", "copy"}, output...)...))
 }
 
@@ -115,13 +118,28 @@ func TestStockPlayersOutlastOrdinaryTrouble(t *testing.T) {
 		playFilm(t, 30, 40, "-f", "flv", c.RTMPURL)
 		players.reach(34)
 	})
-	story("timestamps that wrap", n.createChannel("wrap"), func(t *testing.T, c channel, players stockPlayers) {
-		const wrapsAt = (1 << 33) / 90_000
-		playFilm(t, 0, 60, "-output_ts_offset", fmt.Sprint(wrapsAt-14), "-f", "mpegts", c.SRTURL)
-		awaitSegments(t, c, 3)
-		players.watch(c)
-		players.reach(20, "chromium", "hls.js", "video.js") // Shaka may stop, as the known issues say.
-	})
+}
+
+func TestPlayersCrossAWrapOfTheTimestamps(t *testing.T) {
+	t.Parallel()
+	spec := usualWindowSpec
+	spec.Engine = engine.FFmpeg
+	n := startNetwork(t, spec)
+	c, players := n.createChannel("newsroom", "--ladder", "240p:240:400,72p:72:100"), openStockPlayers(t)
+	const wrapsAt, muxerDelay = (1 << 33) / 90_000.0, 1.4
+	playFilm(t, 0, 60, "-output_ts_offset", fmt.Sprint(wrapsAt-muxerDelay-*wrapAfter), "-f", "mpegts", c.SRTURL)
+	awaitSegments(t, c, 3)
+	players.watch(c)
+	players.matches(`window.shakaPlayer?.configure("abr.enabled", false)`, "true") // It is to adapt only after the wrap.
+	own := openPlayer(t, c.WatchURL)
+	players.reach(17)
+	const otherQuality = "shakaPlayer.getVariantTracks().find(({active}) => !active)"
+	players.matches(otherQuality, "object")
+	players.eval(fmt.Sprintf("shakaPlayer.configure({abr: {enabled: true, restrictions: {minHeight: %[1]s.height, maxHeight: %[1]s.height}}})", otherQuality))
+	for name, report := range players.reach(28) {
+		assert.Subset(t, report.Shown, []int{11, 12, 13, 14, 15, 16, 17}, name)
+	}
+	own.playsOn("after the wrap")
 }
 
 func TestStockPlayersCrossAGap(t *testing.T) {

@@ -38,7 +38,7 @@ func (r *Repairer) placeStep(t *track, h haste) bool {
 		r.keepOffOwnFrames(t)
 	case breaks:
 		r.beginClock(t, t.offsetAfterBreak())
-	case t.step() > Jitter:
+	case t.step() > Jitter, !t.isAudio && t.pause() > 0:
 		t.mendAfterHole()
 		t.noteHole()
 	}
@@ -175,14 +175,16 @@ func (t *track) breaks() bool {
 	return goesBack || t.undercuts() || t.outruns()
 }
 
-// undercuts reports whether a step forward ends well before the pause that the pictures have announced, and not where the sound is.
+// undercuts reports whether a step ends well before the pause that the pictures have announced, and not where the sound is.
 func (t *track) undercuts() bool {
 	// Only the sound can tell such a step from a B-frame that is shown in the middle of the pause.
 	sound := t.other
-	if !sound.begun || len(t.intervals) == 0 || t.step() <= Jitter || t.foretold() {
+	if !sound.begun || len(t.intervals) == 0 || t.foretold() {
 		return false
 	}
-	return t.at(0) < t.last+t.announced()-2*MaxDelay*t.pace()-Jitter && apart(t.at(0), sound.last) > second
+	shorterThanItsPause := t.pause() > sound.message+leastPause && t.step() < t.pause()/2
+	farFromSound := t.step() > Jitter && apart(t.at(0), sound.last) > second
+	return (shorterThanItsPause || farFromSound) && t.at(0) < t.last+t.announced()-2*MaxDelay*t.pace()-Jitter
 }
 
 // outruns reports whether the step goes further ahead than the other track could be waited for.

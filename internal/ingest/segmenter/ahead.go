@@ -24,7 +24,15 @@ func (s *Segmenter) soundLead() ticks {
 
 // soundWentAhead reports whether earlier segments have had the sound with which this one begins.
 func (s *Segmenter) soundWentAhead() bool {
-	return s.tracks.audio != 0 && s.audio.ahead > s.start+slack
+	return s.tracks.audio != 0 && s.audio.ahead > s.start+slack && s.audio.aheadFrom < s.start+slack
+}
+
+// noteAhead says that the first so many frames in hand are being listed before their pictures.
+func (a *audioTrack) noteAhead(frames int) {
+	if first := a.frames[0].pts; first > a.ahead+slack {
+		a.aheadFrom = first
+	}
+	a.ahead = a.frames[frames-1].pts
 }
 
 // soundIsInNextFile reports whether a file ends in slow B-frames. They are sent, with the sound of that moment, long before they are shown.

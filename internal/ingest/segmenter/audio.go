@@ -37,8 +37,10 @@ type audioFrame struct {
 type audioTrack struct {
 	frames []audioFrame
 	begun  bool
-	// next is when the next frame is due, and ahead when the last begins that was listed before its pictures, on this timeline.
-	next, ahead ticks
+	// next is when the next frame is due.
+	next ticks
+	// The frames from aheadFrom to ahead were listed before their pictures, on this timeline.
+	aheadFrom, ahead ticks
 	// alone is how much audio has come since the last video frame, and run how much in the latest message.
 	alone, run ticks
 	// rest is the start of a frame that goes on in the next PES packet.

@@ -128,7 +128,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	}
 	s.video.drop(p)
 	if audio > 0 && s.soundLead() > 0 {
-		s.audio.ahead = s.audio.frames[audio-1].pts
+		s.audio.noteAhead(audio)
 	}
 	s.audio.frames = slices.Delete(s.audio.frames, 0, audio)
 
@@ -136,6 +136,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	if s.target += length; s.target < end+minLocked || s.target > end+maxLocked {
 		s.target = end + length
 	}
+	s.breakAfterWrap(end)
 	s.start, s.open, s.fresh, s.cutEarly = end, nil, false, false
 	s.video.keepOutOf(s.target)
 	return err

@@ -55,6 +55,8 @@ type lane struct {
 	// lag is how far it has lately come behind the other. absent says that it is no longer waited for beyond that.
 	lag    ticks
 	absent bool
+	// margin is how much later than that it may come. The lag of sound is known only to within one message, and jitter covers a short one.
+	margin ticks
 	// waited is how much of it has come since its queue was empty, and skipped how far its timestamps have leapt meanwhile.
 	waited, skipped ticks
 }
@@ -97,6 +99,7 @@ func (s *Segmenter) queueVideo(p picture) error {
 func (s *Segmenter) queueAudio(f audioFrame) error {
 	m := &s.interleaver
 	at := m.now.Near(f.pts.Stamp())
+	m.audio.margin = max(min(s.audio.run, slack)-jitter, 0)
 	if early := m.video.queue; !m.audio.begun && len(early) > 0 && !s.running {
 		m.mute.next, m.mute.like = min(at, early[0].at), f
 	}
@@ -187,7 +190,7 @@ func (s *Segmenter) waits(l *lane) (other *lane, _ bool) {
 		return other, false
 	}
 	other.absent = other.absent || m.hasWaited(l, other, patience)
-	return other, !other.absent || max(first.at, s.soundBefore(first)+jitter) > l.newest-other.lag
+	return other, !other.absent || max(first.at, s.soundBefore(first)+jitter) > l.newest-other.lag-other.margin
 }
 
 // hasWaited reports whether a lane has got so far ahead of the other that this must have paused.

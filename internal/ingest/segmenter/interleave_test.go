@@ -56,10 +56,16 @@ func TestAMuteKeepsItsTrackAndTheSoundReturnsOnTime(t *testing.T) {
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Len(t, v.sounds, sounds(inputs))
 		v.requireBothTracks()
+		var moved int64
 		for _, seg := range v.segments {
 			info, _ := mpegts.Scan(seg.Data)
+			if pictures := info.Video.Frames(); seg.Discontinuity { // It follows a wrap, which may move both tracks on.
+				last := pictures[len(pictures)-1]
+				moved = last.PTS.Sub(mpegts.Time(0).Add(e.origin + int64(numberOf(last))*e.step))
+				require.InDelta(t, second/4, moved, second/4)
+			}
 			for _, f := range slices.DeleteFunc(info.Audio.Frames(), isSilence) {
-				require.Equal(t, mpegts.Time(0).Add(e.origin+int64(numberOf(f))*audioStep), f.PTS)
+				require.Equal(t, mpegts.Time(0).Add(e.origin+moved+int64(numberOf(f))*audioStep), f.PTS)
 			}
 		}
 	})

@@ -1,6 +1,10 @@
 package segmenter
 
-import "github.com/tombola-live/tombola/internal/ingest/repair"
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/ingest/repair"
+)
 
 // B-frames are decoded before a pause that they are shown after, so the pictures in hand may announce when it ends. If the clock leaps
 // meanwhile, that time passes before the rest of their B-frames come. This file puts such pictures off until the video returns.
@@ -60,8 +64,8 @@ func (s *Segmenter) takeUp(at ticks) (err error) {
 		end := max(min(at, s.target), s.start+ms)
 		err = s.cut(end, end)
 	}
-	at = max(at, s.start, v.shown+1)
-	v.movePutOff(at)
+	v.movePutOff(max(at, s.start, v.shown+1))
+	at = *v.putOff
 	// They may span another pause, which is over too.
 	squeeze := func(t ticks) ticks { return min(t, at+slack+(t-at)/ms) }
 	for i := range v.frames {
@@ -71,12 +75,45 @@ func (s *Segmenter) takeUp(at ticks) (err error) {
 	return err
 }
 
+// movePutOff has the pictures that were put off begin at a time, or else just after all the others.
 func (v *videoTrack) movePutOff(to ticks) {
 	from := *v.putOff
+	for _, f := range v.frames {
+		if f.pts < from {
+			to = max(to, f.pts+1)
+		}
+	}
 	for i := range v.frames {
 		if f := &v.frames[i]; f.pts >= from {
 			f.pts += to - from
 		}
 	}
 	v.top, *v.putOff = v.top+to-from, to
+}
+
+// showAgainAfter takes a B-frame that belongs before pictures which a segment has shown. A decoder puts it first all the same,
+// so it would fall among the lead-in. Those pictures are therefore shown again, with it.
+func (s *Segmenter) showAgainAfter(late *picture) error {
+	v := &s.video
+	shownEarly := func(f videoFrame) bool { return f.pts <= v.shown && f.order > late.Order }
+	if v.awaits() == 0 || !late.Ordered || late.Key || late.Order < v.frames[0].order || !slices.ContainsFunc(v.frames, shownEarly) {
+		return nil
+	}
+	if s.open != nil { // Its header has counted them as lead-in.
+		end := max(s.open.reached, s.start+ms)
+		if err := s.cut(end, end); err != nil {
+			return err
+		}
+	}
+	at, shown := max(s.start, v.top+1), v.frames[0].pts-1
+	for i, f := range v.frames {
+		if shownEarly(f) {
+			v.frames[i].pts, v.top = at, at
+			at++
+		} else if f.pts <= v.shown {
+			shown = max(shown, f.pts)
+		}
+	}
+	v.shown, v.late, v.heldAt = shown, new(0), v.top
+	return nil
 }

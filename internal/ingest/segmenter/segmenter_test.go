@@ -14,6 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
@@ -104,11 +105,14 @@ type viewer struct {
 	segments         []segment
 	pictures, sounds []int
 	durationMs       int64
-	discontinuities  int
-	books            books
+	// discontinuities leaves out the one that follows a wrap of the timestamps, which wraps counts.
+	discontinuities, wraps int
+	books                  books
 	// last is the newest picture.
 	last     []byte
 	lastTime mpegts.Time
+	// lastSound is when the newest sound on this timeline is played, if there is any. A file's sound may run ahead of its pictures.
+	lastSound *mpegts.Time
 }
 
 func (v *viewer) take(seg segment) error {
@@ -123,9 +127,15 @@ func (v *viewer) take(seg segment) error {
 		}
 	}
 	slices.SortFunc(frames, func(a, b mpegts.Frame) int { return int(a.PTS.Sub(b.PTS)) })
+	if sounds := info.Audio.Units; len(sounds) > 0 {
+		v.lastSound = &sounds[len(sounds)-1].PTS
+	} else if seg.Discontinuity {
+		v.lastSound = nil
+	}
 	for i, f := range frames[seg.LeadIn:][:seg.Frames] {
 		// While the audio goes on alone, a segment begins with the last picture again.
-		if i == 0 && len(info.Audio.Units) > 0 && len(v.pictures) > 0 && bytes.Equal(f.Data, v.last) && f.PTS != v.lastTime {
+		hasSound := len(info.Audio.Units) > 0 || v.lastSound != nil && v.lastSound.Sub(f.PTS) > 0
+		if i == 0 && hasSound && len(v.pictures) > 0 && bytes.Equal(f.Data, v.last) && f.PTS != v.lastTime {
 			continue
 		}
 		v.last, v.lastTime = f.Data, f.PTS
@@ -134,10 +144,35 @@ func (v *viewer) take(seg segment) error {
 	for _, f := range slices.DeleteFunc(info.Audio.Frames(), isSilence) {
 		v.sounds = append(v.sounds, numberOf(f))
 	}
-	if v.segments, v.durationMs = append(v.segments, seg), v.durationMs+int64(seg.DurationMs); seg.Discontinuity {
+	switch {
+	case !seg.Discontinuity:
+	case v.wasBeforeWrap() && goesOnAcrossWrap(v.segments[len(v.segments)-1], seg):
+		v.wraps++
+	default:
 		v.discontinuities++
 	}
+	v.segments, v.durationMs = append(v.segments, seg), v.durationMs+int64(seg.DurationMs)
 	return nil
+}
+
+func (v *viewer) wasBeforeWrap() bool {
+	return slices.ContainsFunc(v.segments, func(seg segment) bool { return seg.Frames > 0 && seg.firstPicture().Sub(0) < 0 })
+}
+
+// goesOnAcrossWrap reports whether a segment begins where the one before ends, and the timestamps wrapped in that.
+// A first picture can be up to LongestStill after its segment's start, and a wrap can move the timestamps on by as much.
+func goesOnAcrossWrap(before, seg segment) bool {
+	if before.Frames == 0 || seg.Frames == 0 {
+		return false
+	}
+	from, to := before.firstPicture().Sub(0), seg.firstPicture().Sub(0)
+	leap := to - from - int64(before.DurationMs)*milli
+	return from <= validate.LongestStill && to >= 0 && leap >= -validate.LongestStill && leap <= 2*validate.LongestStill
+}
+
+func (seg segment) firstPicture() mpegts.Time {
+	info, _ := mpegts.Scan(seg.Data)
+	return info.Video.Units[validate.DisplayOrder(info.Video.Units)[seg.LeadIn]].PTS
 }
 
 func cut(t require.TestingT, inputs []input) *viewer {
@@ -214,6 +249,8 @@ func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 		require.Equal(t, upTo(sounds(inputs)), v.sounds)
 		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
 		require.Zero(t, v.discontinuities)
+		last := v.segments[len(v.segments)-1]
+		require.Equal(t, v.wasBeforeWrap() && last.firstPicture().Sub(0) >= 0, v.wraps == 1, "a discontinuity follows a wrap")
 		for _, seg := range v.segments[:len(v.segments)-1] {
 			require.GreaterOrEqual(t, seg.DurationMs, uint32(1000))
 		}

@@ -51,6 +51,9 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	if err := s.takeUp(f.dts); err != nil {
 		return err
 	}
+	if err := s.showAgainAfter(&in); err != nil {
+		return err
+	}
 	s.admitLate(&f)
 	// B-frames that are shown before an earlier frame stay with it, on the old clock.
 	jumped := in.Clock != s.clock && (!v.begun() || in.Clock != v.clock && (in.Key || f.pts > v.top))
@@ -123,7 +126,8 @@ func (s *Segmenter) skipTo(t ticks) error {
 		return nil
 	}
 	// B-frames may have been decoded before the pause, to be shown after it.
-	if first := s.announced(a.next); first < t && a.next >= v.last+slack {
+	videoHadPaused := a.next >= v.last+slack || v.awaits() > 0
+	if first := s.announced(max(a.next, s.start)); first < t && videoHadPaused {
 		v.putOffFrom(first, t)
 	}
 	end, p := s.start, v.plan(t)

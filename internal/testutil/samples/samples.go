@@ -59,7 +59,7 @@ var All = []Sample{
 
 	// Timestamps that outgrow their field: 24 bits in RTMP, and 33 in MPEG-TS.
 	of("hour-five.flv", 360, 6, 0, both+"-t 12 -g 60 -output_ts_offset 16772"),
-	of("day-two.ts", 240, 4, 0, both+"-t 8 -g 150 -output_ts_offset 95439"),
+	of("day-two.ts", 240, 4, 1, both+"-t 8 -g 150 -output_ts_offset 95439"),
 
 	// Tracks that are missing, start late or stop.
 	of("video-only.flv", 240, 4, 0, wide+x264+"-t 8 -g 60"),

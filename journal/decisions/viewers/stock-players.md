@@ -28,10 +28,17 @@ Dates moved by up to 20 ms a segment toward the arrival times. Two faults of Sha
 I first took the wrap for a fault in our segments, since ffmpeg's own HLS played. But ours played too, as a plain list with no dates. ffmpeg's dates are exact.
 Dates now ignore arrival times within 1 s. The cost is that they can be that much off.
 
-**Still open.** Any other new offset also resets the count. So Shaka stops at a change of quality after a wrap, as it does on ffmpeg's HLS. It also stopped at the wrap itself, in six runs of six, when the source's timestamps were whole milliseconds and two durations were 1 ms off.
-`mediaSource.forceTransmux` cured the first. [A discontinuity after each wrap](wrap-discontinuity.patch), which is one line, cured both in one run, and none of five players stood still at it. It is not taken, because the manual and three tests promise that a wrap makes none.
-A test that was marked as failing for this passed in one run of two, so it was removed.
-A change to a rendition that Shaka has not loaded since a reconnect places it by the raw dates, and repeated 4 s in three runs, though not in a fourth. Only false dates, or none, would avoid that.
+**A discontinuity follows each wrap.** Any other new offset also resets the browser's count. So Shaka stopped when it adapted its quality after a wrap, as it does on ffmpeg's HLS, and at the wrap itself if two durations were 1 ms off. A discontinuity resets its own count too.
+
+| Design | Shaka, adapting 4 s after the wrap |
+|---|---|
+| No discontinuity | Stopped for good. A seek, or a quality chosen by hand, did not stop it |
+| One after the segment that wraps | Lost 9 s when the wrap was 30 ms before the cut, since the next segment's sound began before it. Three other moments played |
+| **The same, and the timestamps move on until the cut is 0.5 s past the wrap** | Played at every moment tried |
+
+The cost is a discontinuity every 26.5 hours, where the manual had promised none, and timestamps up to 0.5 s later than the sender's after a quarter of wraps.
+
+**Still open.** A change to a rendition that Shaka has not loaded since a reconnect places it by the raw dates, and repeated 4 s in three runs, though not in a fourth. Only false dates, or none, would avoid that.
 
 ## Chromium gets playlists of its own
 

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestSoundInLongMessagesReturnsToSyncAfterAMuteOrAPause(t *testing.T) {
@@ -16,18 +15,17 @@ func TestSoundInLongMessagesReturnsToSyncAfterAMuteOrAPause(t *testing.T) {
 	for name, m := range map[string]mixture{
 		"a mute among clumps":               {film: 4, bundle: 16, lag: 110, mutes: spans{{4324, 1978}}, audioClump: 664},
 		"a step back as a short pause ends": {film: 2, bundle: 16, lag: 237, pauses: spans{{5302, 1518}}, jumps: spans{{6610, -1218}}},
+		"the step is as long as the pause":  {film: 3, bundle: 16, lag: 27, pauses: spans{{7825, 1688}}, jumps: spans{{9295, -1850}}},
+		"the same among B-frames":           {film: 2, bundle: 16, lag: -60, pauses: spans{{7900, 1808}}, jumps: spans{{9405, -1982}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Fails(t, "the sync at") {
-				return
-			}
 			m.play(t, closedFilms(t))
 		})
 	}
 }
 
-// A picture is held before its B-frames have come. One of them is then in its segment, but is decoded as part of the lead-in.
+// The leap passes the time of a picture whose B-frames have yet to come.
 func TestALongLeapEarlyInAPauseShowsEveryPicture(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -39,9 +37,6 @@ func TestALongLeapEarlyInAPauseShowsEveryPicture(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if knownbug.Fails(t, "is never shown") {
-				return
-			}
 			inputs, _ := c.inputs(closedFilms(t)[c.film])
 			v := &viewer{t: t}
 			s := segmenter.New(joined(t, v.take))
@@ -54,19 +49,36 @@ func TestALongLeapEarlyInAPauseShowsEveryPicture(t *testing.T) {
 			pictures, _ := v.played()
 			for _, in := range inputs {
 				if n := numberOf(in.Frame); in.codec != mpegts.AAC {
-					require.NotEmpty(t, pictures[n], "picture %d is never shown", n)
+					require.Len(t, pictures[n], 1, "the showings of picture %d", n)
 				}
 			}
 		})
 	}
 }
 
-// FuzzTimestamps finds this. A picture may be shown again only to go with sound.
+// ffmpeg's split_by_time ends a file wherever its time is up.
+func TestUploadsThatEndAmongBFramesShowEveryPicture(t *testing.T) {
+	t.Parallel()
+	for _, f := range closedFilms(t) {
+		v := &viewer{t: t}
+		s := segmenter.New(joined(t, v.take))
+		for file := range slices.Chunk(f.withSound(1, 0), 157) {
+			var u segmenter.Upload
+			for _, in := range file {
+				require.NoError(t, u.Add(in.codec, in.Frame))
+			}
+			require.NoError(t, s.AddUpload(&u, 0))
+		}
+		pictures, _ := v.played()
+		for n := range f.frames {
+			require.NotEmpty(t, pictures[n], "picture %d of %s is never shown", n, f.name)
+		}
+	}
+}
+
+// FuzzTimestamps found this. A picture may be shown again only to go with sound.
 func TestAFirstPictureAmongWildTimestampsIsNotRepeatedWithoutSound(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "the pictures shown are [6 6 15]") {
-		return
-	}
 	v := &viewer{t: t}
 	s := segmenter.New(joined(t, v.take))
 	add := func(in input, pictureBegun bool) {
