@@ -68,15 +68,16 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
 	c := n.createChannel("newsroom")
+	watchURL, drain := n.watchEmptying(c)
 	encoder := encode(t, c.RTMPURL, tallPicture, withSound)
-	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
+	p, paused := openPlayer(t, watchURL), openPlayer(t, watchURL)
 	paused.pause()
 	p.shows("#state", "Playing")
 	p.playsOn("from the start")
 	notices := p.recordNotices()
 
 	encoder.Kill()
-	awaitDrained(t, c)
+	drain()
 	time.Sleep(8 * time.Second) // The longer the outage, the less often hls.js would ask.
 	p.shows("#state", "Waiting for video")
 	last := p.await("the page", func(playerState) bool { return true })
@@ -97,7 +98,8 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	n := startNetwork(t, smallLiveSpec)
 	c := n.createChannel("newsroom", "--ladder", "360p:360:700,240p:240:400", "--audio-rendition")
 	encoder := encode(t, c.RTMPURL, tallPicture, withoutSound)
-	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
+	watchURL := n.watchWithoutEnds(c)
+	p, paused := openPlayer(t, watchURL), openPlayer(t, watchURL)
 	paused.pause()
 	p.shows("#state", "Playing")
 	notices := p.recordNotices()
@@ -173,12 +175,13 @@ func TestPlayerResumesOnOneSegment(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
 	c := n.createChannel("newsroom")
+	watchURL, drain := n.watchEmptying(c)
 	for number := range uint64(2) {
 		require.Equal(t, http.StatusOK, n.pushClipSegment(c.StreamKey, number))
 	}
-	p := openPlayer(t, c.WatchURL)
+	p := openPlayer(t, watchURL)
 	last := p.await("the last segment", func(s playerState) bool { return s.Position == 1 })
-	awaitDrained(t, c)
+	drain()
 	p.shows("#state", "Waiting for video")
 	time.Sleep(4 * time.Second) // The player must have read the empty playlist.
 
@@ -189,8 +192,7 @@ func TestPlayerResumesOnOneSegment(t *testing.T) {
 }
 
 // awaitDrained waits until all that is listed is older than the shortest window. An open playlist keeps its last three.
-func awaitDrained(t *testing.T, c channel) {
-	var next proof.Position
+func awaitDrained(t *testing.T, c channel) (next proof.Position) {
 	grewAt := time.Now()
 	eventually(t, "the playlist to drain", func() bool {
 		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
@@ -200,6 +202,7 @@ func awaitDrained(t *testing.T, c channel) {
 		}
 		return len(entries) <= playlist.MinEntries && time.Since(grewAt) > 8*time.Second
 	})
+	return next
 }
 
 // slowLink returns an address of the first gateway, at which a segment takes this many tenths of a second.
