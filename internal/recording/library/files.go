@@ -1,9 +1,9 @@
 package library
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"time"
 
@@ -132,10 +132,11 @@ func (l *Library) blob(ctx context.Context, head *recording.Head, entry int, pic
 		return nil, nil, err
 	}
 	defer stored.Close()
-	data := make([]byte, blob.Bytes)
-	if _, err := io.ReadFull(stored, data); err != nil {
+	buffer := bytes.NewBuffer(make([]byte, 0, blob.Bytes+bytes.MinRead)) // One that waits on a recorder's disk has no size yet.
+	if _, err := buffer.ReadFrom(stored); err != nil {
 		return nil, nil, err
 	}
+	data := buffer.Bytes()
 	if proof.Sum(data) != blob.Hash {
 		slog.Error("a stored segment or proof is damaged", "recording", head.Manifest.ID, "entry", entry, "pack", blob.Pack)
 		return nil, nil, ErrDamaged

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -159,6 +160,27 @@ func TestDamagedBytesAreNotServed(t *testing.T) {
 	require.ErrorIs(t, err, library.ErrDamaged)
 	_, err = w.read(r, recordingtest.SegmentFile("480p", 1))
 	require.NoError(t, err)
+}
+
+// A spooling reader has one more entry than the store, whose bytes it has not read.
+type spooling struct {
+	*recording.Store
+	head *recording.Head
+}
+
+func (s spooling) Head(context.Context, recording.Ref) (*recording.Head, error) { return s.head, nil }
+
+func (spooling) Open(context.Context, recording.Ref, recording.Blob) (io.ReadCloser, error) {
+	return io.NopCloser(bytes.NewReader(recordingtest.Segment("720p", 1))), nil
+}
+
+func TestASegmentThatWaitsOnARecordersDiskIsServed(t *testing.T) {
+	w := newWorld(t)
+	writer := recordingtest.Begin(t, w.store, news, 1).Write("s")
+	w.admin = recordingtest.Serve(t, recordingtest.Handler(library.New(w.store, spooling{w.store, writer.WithSpooledEntry()}, nil), proof.RoleAdmin))
+	data, err := w.read(writer.Name(), "720p/1.ts")
+	require.NoError(t, err)
+	require.Equal(t, recordingtest.Segment("720p", 1), data)
 }
 
 func TestRetentionDeletesOnlyReadyRecordingsThatAreDue(t *testing.T) {

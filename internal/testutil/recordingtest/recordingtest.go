@@ -88,6 +88,14 @@ func (w *Writer) Write(letters string) *Writer {
 	return w
 }
 
+// WithSpooledEntry returns the head that a recorder gives while the next segment waits on its disk.
+func (w *Writer) WithSpooledEntry() *recording.Head {
+	draft := w.Preview()
+	entry, _ := w.entry(int(w.Manifest.Entries), 's')
+	draft.Add(entry, 0, nil)
+	return draft.Sign(Network, recorder, false).Head
+}
+
 func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash][]byte) {
 	e := recording.Entry{DurationMs: 2000, Discontinuity: letter == 'd', Gap: map[rune]proof.GapKind{'g': proof.GapListed, 'l': proof.GapLost}[letter]}
 	e.Position, e.Listing.Time = proof.Position(firstPosition+number), prooftest.Time+2000*uint64(number)
