@@ -18,6 +18,14 @@ func (p page) tap(selector string) {
 	p.do(chromedp.TapXY(x, y))
 }
 
+// tappable names the controls that are on the screen, and large enough to tap.
+func (p *player) tappable() string {
+	return p.eval(`[...document.querySelectorAll("#controls :is(button, input, select, a)")].filter((e) => {
+		const r = e.getBoundingClientRect();
+		return r.width >= 44 && r.height >= 44 && e.contains(document.elementFromPoint(r.x + r.width / 2, r.y + r.height / 2));
+	}).map((e) => e.id)`)
+}
+
 func TestThePlayersControlsWorkByMouseKeyAndTouch(t *testing.T) {
 	t.Parallel()
 	const controlsOpacity = `getComputedStyle(document.getElementById("controls")).opacity`
@@ -58,10 +66,7 @@ func TestThePlayersControlsWorkByMouseKeyAndTouch(t *testing.T) {
 	p.tap("#full-screen")
 	p.matches("document.fullscreenElement !== null", "true")
 	p.photograph("phone-full-screen")
-	require.Equal(t, "play,mute,timeline,quality,full-screen", p.eval(`[...document.getElementById("controls").children].filter((e) => {
-		const r = e.getBoundingClientRect();
-		return r.width >= 44 && r.height >= 44 && e.contains(document.elementFromPoint(r.x + r.width / 2, r.y + r.height / 2));
-	}).map((e) => e.id)`), "each control must be on the screen, and large enough to tap")
+	require.Equal(t, "play,mute,timeline,quality,full-screen", p.tappable(), "each control must be on the screen, and large enough to tap")
 	p.tap("#full-screen")
 	p.matches("document.fullscreenElement", "null")
 }

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 
 	"github.com/tombola-live/tombola/proof"
@@ -21,10 +22,12 @@ import (
 
 const cdn = "https://cdn.jsdelivr.net/npm/"
 
+var recordingID = regexp.MustCompile(`^(.+)\.[0-9a-f]{24}$`)
+
 //go:embed player all:lib libraries.json page.html home.html
 var embedded embed.FS
 
-// Player serves /watch/{channel} and its files, and a page at / that leads there. gateways, which may be nil, returns the
+// Player serves /watch/{channel or recording} and its files, and a page at / that leads there. gateways, which may be nil, returns the
 // base URLs to which a page moves when the gateway that served it fails.
 func Player(network proof.Key, gateways func() []string) http.Handler {
 	return player(embedded, network, gateways)
@@ -41,7 +44,8 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.Header().Set("Content-Security-Policy", policy)
 		w.Header().Set("Cache-Control", "no-cache")
-		_ = page.ExecuteTemplate(w, name, data) // It fails only if the viewer has left.
+		w.Header().Set("Referrer-Policy", "no-referrer") // The address may hold a playback token.
+		_ = page.ExecuteTemplate(w, name, data)          // It fails only if the viewer has left.
 	}
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
 		show(w, "home.html", map[string]any{"Network": network.String()})
@@ -58,8 +62,15 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 		if gateways != nil {
 			others = gateways()
 		}
+		name := r.PathValue("channel")
+		channel, playlist := name, "/hls/"+name+"/index.m3u8"
+		if id := recordingID.FindStringSubmatch(name); id != nil {
+			channel, playlist = id[1], "/vod/"+name+"/index.m3u8"
+		}
 		show(w, "page.html", map[string]any{
-			"Channel":   r.PathValue("channel"),
+			"Name":      name,
+			"Channel":   channel,
+			"Playlist":  playlist,
 			"Network":   network.String(),
 			"Gateways":  strings.Join(others, " "),
 			"Libraries": imports.Integrity,
@@ -71,7 +82,7 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 			http.NotFound(w, r)
 			return
 		}
-		redirect(w, "../"+url.PathEscape(r.PathValue("channel")))
+		redirect(w, strings.TrimSuffix("../"+url.PathEscape(r.PathValue("channel"))+"?"+r.URL.RawQuery, "?"))
 	})
 	mux.Handle("GET /watch/player/{file...}", serveFiles(files, "no-cache"))
 	mux.Handle("GET /watch/lib/{file...}", serveFiles(files, "public, max-age=31536000, immutable"))

@@ -77,7 +77,7 @@ export class MediaBuffer {
     this.#hls = new Hls({
       loader: loaderOf((context, answer) => this.#load(context, answer)),
       enableInterstitialPlayback: false,
-      startPosition: 0,
+      startPosition: first.skip ?? 0,
       backBufferLength: keptSeconds,
       maxBufferLength: 600, // The player decides how much to hold.
     });
@@ -131,6 +131,20 @@ export class MediaBuffer {
     const [segment, later] = [this.#segments[index], this.#segments.slice(index + 1)];
     const played = Math.min(Math.max(time - (fragment?.start ?? time), 0), segment.seconds);
     return { segment, played, later, ahead: segment.seconds - played + secondsOf(later) };
+  }
+
+  /**
+   * Returns the video's time for one on another clock, if the browser has that place.
+   * @param {number} time
+   * @param {(segment: Segment) => number | undefined} startOf gives a segment's start on that clock
+   */
+  find(time, startOf) {
+    const into = (/** @type {Segment} */ segment) => time - (startOf(segment) ?? Infinity);
+    const segment = this.#segments.find((held) => into(held) >= 0 && into(held) < held.seconds);
+    const fragment = this.#hls.latestLevelDetails?.fragments.find(({ sn }) => sn === segment?.number);
+    if (!segment || !fragment) return undefined;
+    const [found, { buffered }] = [fragment.start + into(segment), this.#video];
+    return buffered.length > 0 && found >= buffered.start(0) ? found : undefined;
   }
 
   /** It keeps a little more than the browser does, so that no seek can ask for what has gone. */

@@ -12,10 +12,46 @@ const indexSilenceMs = 8000;
 /**
  * How far a download has come. Its time runs from the first byte, so a dead gateway does not count as a slow link.
  * @typedef {{loaded: number, total: number, ms: number}} Progress
+ *
+ * It is called for each copy that fails its check. A recording's manifest and pages come with no `wanted`.
+ * @typedef {(wanted: Wanted | undefined, error: Error) => void} OnRefused
  */
 
-/** A segment failed its proof. */
+/** What a gateway sent failed its check. */
 export class Refusal extends Error {}
+
+/**
+ * Returns what verify does, and turns its error into a Refusal.
+ * @template T
+ * @param {Wanted | undefined} wanted
+ * @param {OnRefused} onRefused
+ * @param {() => T} verify
+ */
+export function orRefuse(wanted, onRefused, verify) {
+  try {
+    return verify();
+  } catch (error) {
+    const cause = /** @type {Error} */ (error);
+    onRefused(wanted, cause);
+    throw new Refusal(cause.message);
+  }
+}
+
+/**
+ * @param {Attempt} at
+ * @param {string} path
+ * @param {(progress: Progress) => void} onProgress
+ * @param {{silenceMs?: number}} [options]
+ */
+export function downloadSegment(at, path, onProgress, options) {
+  let began = 0;
+  /** @type {(loaded: number, total: number) => void} */
+  const report = (loaded, total) => {
+    began ||= performance.now();
+    onProgress({ loaded, total, ms: performance.now() - began });
+  };
+  return download(at, path, { ...options, onProgress: report });
+}
 
 /** @param {unknown} error */
 export const isNoRendition = (error) => error instanceof HttpError && error.message.includes("no such rendition");
@@ -32,7 +68,7 @@ export class Channel {
   /**
    * @param {{network: string, channel: string}} identity what each proof must name
    * @param {Gateways} gateways
-   * @param {(wanted: Wanted, error: Error) => void} onRefused is called for each copy that fails its proof
+   * @param {OnRefused} onRefused
    */
   constructor(identity, gateways, onRefused) {
     this.#identity = identity;
@@ -101,23 +137,11 @@ export class Channel {
   segment(signal, rendition, { position, path }, onProgress) {
     const wanted = { ...this.#identity, position, rendition };
     return this.#gateways.withFailover(signal, async (at) => {
-      let began = 0;
-      /** @type {(loaded: number, total: number) => void} */
-      const report = (loaded, total) => {
-        began ||= performance.now();
-        onProgress({ loaded, total, ms: performance.now() - began });
-      };
       const [bytes, proof] = await Promise.all([
-        download(at, path, { onProgress: report }),
+        downloadSegment(at, path, onProgress),
         download(at, `${position}.proof`),
       ]);
-      try {
-        return { bytes, verdict: verifySegment(wanted, proof, bytes) };
-      } catch (error) {
-        const cause = /** @type {Error} */ (error);
-        this.#onRefused(wanted, cause);
-        throw new Refusal(cause.message);
-      }
+      return { bytes, verdict: orRefuse(wanted, this.#onRefused, () => verifySegment(wanted, proof, bytes)) };
     });
   }
 }

@@ -1,37 +1,32 @@
 // Follows a channel, and hands on its verified segments in order.
 //
-// All of the player's recovery is the loop in run. Each step reads the playlist afresh, and takes the next segment that
-// it can. A step that fails changes nothing, and is made again. So there is no error from which it cannot go on.
-/** @import { Channel, Progress } from "./channel.js" */
+// Each step reads the playlist afresh, and takes the next segment that it can.
+/** @import { Channel } from "./channel.js" */
 /** @import { Ladder } from "./ladder.js" */
 /** @import { Entry, Playlist } from "./playlist.js" */
 /** @import { Verdict } from "./proof.js" */
-import { isNoRendition, Refusal } from "./channel.js";
-import { HttpError } from "./gateways.js";
+/** @import { Cause } from "./steps.js" */
+import { isNoRendition } from "./channel.js";
+import { Downloads } from "./downloads.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
 import { audioRendition } from "./proof.js";
-import { sleep } from "./sleep.js";
+import { Steps, Undecodable } from "./steps.js";
 
 const segmentSeconds = 2;
-/** Steps that bring nothing are this far apart at first, and twice as far each time, up to longestPauseMs. */
-const firstPauseMs = 100;
-const longestPauseMs = 1000;
 /** A segment that has failed this often is left out, if the viewer has nothing to play and a later one is listed. */
-const skipAfterFailures = 3;
+export const skipAfterFailures = 3;
 /** A run of missing segments is over once none has been seen for this long. */
 const missingLastsMs = 6000;
 const ladderEveryMs = 10_000;
 const lookElsewhereEveryMs = 5000;
-/** A download's speed is not judged before this. */
-const judgeAfterMs = 700;
 
 /**
- * `continues` says that its timestamps run on from those of the segment that was handed on before it.
- * @typedef {{verdict: Verdict, bytes: Uint8Array, seconds: number, continues: boolean}} Segment
+ * A segment of a recording also has its place there, in entries and in seconds, and the recorder that signed for that.
+ * @typedef {Verdict & {recorded?: {number: number, start: number, recorder: string, recorderKey: string}}} Verified
  *
- * Why no video is coming.
- * @typedef {"loading" | "starting" | "late" | "buffering" | "slow" | "slowAtLowest" | "gaps" | "silent" | "ended" |
- *   "offAir" | "noChannel" | "unreachable" | "unavailable" | "refused" | "undecodable"} Cause
+ * `continues` says that its timestamps run on from those of the segment that was handed on before it.
+ * `skip` is how many of its seconds come before the place that the viewer has sought.
+ * @typedef {{verdict: Verified, bytes: Uint8Array, seconds: number, continues: boolean, skip?: number}} Segment
  *
  * @typedef {object} Viewer
  * @property {() => {keep: number, limit: number} | undefined} liveDelay is for one who follows the live edge. When
@@ -44,28 +39,12 @@ const judgeAfterMs = 700;
  * @property {(position: number) => void} onGap
  */
 
-class Undecodable extends Error {}
-
-/**
- * Explains a request that failed at every gateway.
- * @type {(error: unknown) => Cause}
- */
-function causeOf(error) {
-  if (error instanceof Refusal) return "refused";
-  if (error instanceof Undecodable) return "undecodable";
-  if (!(error instanceof HttpError)) return "unreachable";
-  // No channel's name needs an escape or has a capital.
-  if (/no such channel|paths are in lower case/.test(error.message)) return "noChannel";
-  if (error.message.includes("not on air")) return "offAir";
-  return /is late|no such (segment|rendition)/.test(error.message) ? "late" : "unavailable";
-}
-
 export class Feed {
   #channel;
   #ladder;
   #viewer;
-  /** Aborting it ends the step that is under way, or the pause after it. */
-  #step = new AbortController();
+  #steps = new Steps();
+  #downloads;
   /** @type {number | undefined} the position to fetch next, once a playlist has been read */
   #next;
   /** @type {Verdict | undefined} the last that was handed on */
@@ -74,15 +53,10 @@ export class Feed {
   #playlist;
   /** When a playlist was first seen to reach as far as that one. */
   #grewAt = 0;
-  /** @type {Cause | undefined} why the last step failed */
-  #failure;
   /** @type {{cause: "gaps" | "silent", at: number} | undefined} the last position that had nothing to play */
   #missing;
   /** How often the segment at #next could not be fetched. */
   #failures = 0;
-  /** @type {{rendition: string, slow: boolean} | undefined} */
-  #download;
-  #lastDownloadWasSlow = false;
   #ladderDueAt = 0;
   #lookedElsewhereAt = 0;
 
@@ -95,29 +69,16 @@ export class Feed {
     this.#channel = channel;
     this.#ladder = ladder;
     this.#viewer = viewer;
+    this.#downloads = new Downloads(ladder, () => this.interrupt());
   }
 
   /** @param {AbortSignal} signal ends it */
-  async run(signal) {
-    signal.addEventListener("abort", () => this.interrupt());
-    for (let pauseMs = firstPauseMs; !signal.aborted; ) {
-      this.#step = new AbortController();
-      const [step, began] = [this.#step.signal, performance.now()];
-      let advanced = false;
-      try {
-        advanced = await this.#advance(step, signal);
-        this.#failure = undefined;
-      } catch (error) {
-        if (!step.aborted) this.#failure = causeOf(error);
-      }
-      if (!advanced) await sleep(began + pauseMs - performance.now(), step);
-      pauseMs = advanced ? firstPauseMs : Math.min(2 * pauseMs, longestPauseMs);
-    }
+  run(signal) {
+    return this.#steps.run(signal, (step) => this.#advance(step, signal));
   }
 
-  /** Gives up the request that is under way, since what the viewer wants has changed. */
   interrupt() {
-    this.#step.abort();
+    this.#steps.interrupt();
   }
 
   /** Goes on from a position, or from the oldest that is listed if that has gone. @param {number} position */
@@ -136,6 +97,10 @@ export class Feed {
     return this.over && this.backlog === 0;
   }
 
+  get hasMore() {
+    return this.backlog > 0;
+  }
+
   /** The seconds that have been listed, and not yet handed on. */
   get backlog() {
     const [playlist, next] = [this.#playlist, this.#next];
@@ -151,12 +116,11 @@ export class Feed {
 
   /** @returns {Cause} */
   get cause() {
-    const download = this.#download;
-    if (download?.slow) return this.#ladder.hasLower(download.rendition) ? "slow" : "slowAtLowest";
-    if (this.#failure) return this.#failure;
+    const trouble = this.#downloads.slowness ?? this.#steps.failure;
+    if (trouble) return trouble;
     if (this.exhausted) return "ended";
     if (this.#missing && performance.now() - this.#missing.at < missingLastsMs) return this.#missing.cause;
-    if (download || this.backlog > 0) return this.#last ? "buffering" : "loading";
+    if (this.#downloads.underWay || this.backlog > 0) return this.#last ? "buffering" : "loading";
     if (this.#last) return "late";
     return this.#playlist ? "starting" : "loading";
   }
@@ -171,7 +135,7 @@ export class Feed {
     else if (performance.now() >= this.#ladderDueAt) this.#readLadder(life).catch(() => {}); // The old one will do.
 
     const [best, ...others] = this.#ladder.preference();
-    const mayWait = !this.#failure && this.#playlist?.ended === false && this.backlog === 0;
+    const mayWait = !this.#steps.failure && this.#playlist?.ended === false && this.backlog === 0;
     const playlist = await this.#read(step, best, mayWait ? this.#next : undefined);
     if (!playlist) return false;
     const awaited = mayWait ? playlist.entries[Number(this.#next) - playlist.first] : undefined;
@@ -285,36 +249,16 @@ export class Feed {
    * @param {Entry} entry
    */
   async #fetch(signal, rendition, entry) {
-    const download = { rendition, slow: false };
-    const allowedMs = 1000 * Math.max(entry.seconds, 1);
-    /** @type {Progress} */
-    let progress = { loaded: 0, total: 0, ms: 0 };
-    /** @param {Progress} now */
-    const onProgress = (now) => {
-      progress = now;
-      download.slow = this.#lastDownloadWasSlow || now.ms > allowedMs;
-      const remainingMs = (now.ms * (now.total - now.loaded)) / now.loaded;
-      if (now.ms > judgeAfterMs && remainingMs > allowedMs) this.#stepDown(now);
-    };
-    this.#download = download;
     try {
-      const segment = await this.#channel.segment(signal, rendition, entry, onProgress);
-      this.#ladder.measure(progress);
-      this.#lastDownloadWasSlow = progress.ms > allowedMs;
+      const segment = await this.#downloads.measure(rendition, entry.seconds, (onProgress) =>
+        this.#channel.segment(signal, rendition, entry, onProgress),
+      );
+      signal.throwIfAborted();
       return segment;
     } catch (error) {
       if (!signal.aborted) this.#failures++;
       throw error;
-    } finally {
-      this.#download = undefined;
     }
-  }
-
-  /** Gives a slow download up, if Auto would choose a lower rendition at its speed. @param {Progress} progress */
-  #stepDown(progress) {
-    const [before] = this.#ladder.preference();
-    this.#ladder.measure(progress);
-    if (this.#ladder.hasLower(before) && this.#ladder.preference().indexOf(before) > 0) this.interrupt();
   }
 
   /**

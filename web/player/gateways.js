@@ -36,10 +36,13 @@ export class HttpError extends Error {
   }
 }
 
+/** Such a refusal says why there is nothing, unlike a proxy's or another's silence. @param {HttpError} refusal */
+const isGatewaysOwn = ({ status, message }) => status === 404 || message.startsWith("not authorised");
+
 /** The gateway sent nothing for too long. */
 export class Silence extends Error {}
 
-/** The gateways that can serve a channel, and the one in use. Any of them tells the same history. */
+/** The gateways that can serve a channel or a recording, and the one in use. Any of them tells the same history. */
 export class Gateways {
   #index = 0;
   #hedgeMs = hedgeMs;
@@ -48,10 +51,12 @@ export class Gateways {
   #refused = 0;
 
   /**
-   * @param {string[]} bases each gateway's URL of the channel's folder, the preferred one first
+   * @param {string[]} bases each gateway's URL, the preferred one first
    * @param {(base: string) => void} onServed
+   * @param {() => string} folder gives the path from there to the files, which changes with the viewer's token
    */
-  constructor(bases, onServed) {
+  constructor(bases, onServed, folder = () => "") {
+    this.folder = folder;
     this.bases = [...new Set(bases)];
     this.onServed = onServed;
   }
@@ -90,7 +95,7 @@ export class Gateways {
         };
         try {
           const result = await attempt({
-            base: bases[index],
+            base: bases[index] + this.folder(),
             signal: AbortSignal.any([signal, own.signal]),
             hedgeMs: this.#hedgeMs,
             overdue,
@@ -117,8 +122,7 @@ export class Gateways {
           }
           if (!tries.every((t) => t.signal.aborted)) return;
           if (refusals.length > 0) this.#refused++;
-          // A gateway says why there is nothing with a 404, which tells more than a proxy's refusal or another's silence.
-          reject(refusals.findLast((refusal) => refusal.status === 404) ?? error);
+          reject(refusals.findLast(isGatewaysOwn) ?? error);
         }
       };
       begin(0);
@@ -183,8 +187,9 @@ export async function download(attempt, path, options = {}) {
 }
 
 /**
- * Reports whether a gateway answers at all. It refuses a channel's bare folder at once, without the ledger.
+ * Reports whether a gateway answers at all. It refuses a path with a capital at once, without the ledger.
  * @param {string} base
  * @param {AbortSignal} signal
  */
-const answers = (base, signal) => fetch(base, { method: "HEAD", cache: "no-store", signal }).then(Boolean, () => false);
+const answers = (base, signal) =>
+  fetch(`${base}X`, { method: "HEAD", cache: "no-store", signal }).then(Boolean, () => false);

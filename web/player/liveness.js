@@ -1,10 +1,11 @@
 // Tells live from a replay, by a segment's signed time. The Go package verify has the same limit.
 
-/** @typedef {{state: "playing" | "waiting" | "failed", text: string, detail: string}} Liveness */
+/** @typedef {{state: "playing" | "waiting" | "failed" | "recorded", text: string, detail: string}} Liveness */
 
 const liveWithinMs = 30_000;
 /** A segment that was sent all at once is dated by its arrival, so its last frame seems this much younger than it is. */
 const segmentMs = 2500;
+const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
 /** @type {Liveness} */
 export const over = { state: "waiting", text: "No longer live", detail: "This is the end of a broadcast." };
@@ -19,6 +20,22 @@ function span(ms) {
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
   if (seconds < 172_800) return `${Math.round(seconds / 3600)} h`;
   return `${Math.round(seconds / 86_400)} days`;
+}
+
+/**
+ * A recording never passes for live. It is said to be behind a broadcast only while its own end is live.
+ * @param {number} time when the frame on screen was captured, by the signed time of its segment, or 0
+ * @param {number} now
+ * @param {{ready: boolean, endDate: number}} recording
+ * @returns {Liveness}
+ */
+export function recorded(time, now, { ready, endDate }) {
+  const detail = "This is a recording. Its recorder signed for the order of its segments.";
+  if (time === 0) return { state: "recorded", text: "Recorded", detail };
+  if (!ready && Math.abs(now - endDate) <= liveWithinMs) {
+    return { state: "recorded", text: `Recorded, ${span(Math.max(now - time, 0))} behind live`, detail };
+  }
+  return { state: "recorded", text: `Recorded ${dates.format(time)}`, detail };
 }
 
 /**

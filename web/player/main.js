@@ -2,27 +2,29 @@
 import { isSupported } from "./buffer.js";
 import * as controls from "./page/controls.js";
 import { states } from "./page/states.js";
+import { parseMoment } from "./page/timeline.js";
 import * as view from "./page/view.js";
 import { Player } from "./player.js";
 import { ForeignProof } from "./proof.js";
 
-const { channel = "", network: offered = "", gateways: others = "" } = document.body.dataset;
-const pinned = new URLSearchParams(location.hash.slice(1)).get("key");
+const { name = "", network: offered = "", gateways: others = "" } = document.body.dataset;
+const [query, fragment] = [new URLSearchParams(location.search), new URLSearchParams(location.hash.slice(1))];
+const pinned = fragment.get("key");
 const network = (pinned ?? offered).toLowerCase();
 
 /** Each page takes the other gateways in its own order, so that a dead one's viewers do not all land on one. */
-function bases() {
-  const folder = `hls/${encodeURIComponent(channel)}/`;
+function gateways() {
   const spares = (others.match(/\S+/g) ?? [])
-    .map((url) => ({ base: url.replace(/\/*$/, "/") + folder, order: Math.random() }))
+    .map((url) => ({ base: url.replace(/\/*$/, "/"), order: Math.random() }))
     .sort((a, b) => a.order - b.order);
-  return [new URL(`../${folder}`, location.href).href, ...spares.map((spare) => spare.base)];
+  return [new URL("../", location.href).href, ...spares.map((spare) => spare.base)];
 }
 
 function watch() {
   const video = /** @type {HTMLVideoElement} */ (view.element("video"));
-  const source = { network, channel, bases: bases() };
-  const player = new Player(video, source, {
+  const [token, start] = [query.get("token")?.trim(), parseMoment(fragment.get("t") ?? query.get("t") ?? "")];
+  const address = { network, name, gateways: gateways(), token, start };
+  const player = new Player(video, address, {
     onStatus(status) {
       view.showStatus(status);
       controls.show(status);
@@ -41,6 +43,10 @@ function watch() {
     onGateway: view.showGateway,
   });
   controls.connect(player);
+  addEventListener("message", ({ source, data }) => {
+    const fromOwner = source === parent || source === opener;
+    if (fromOwner && typeof data?.tombolaToken === "string") player.setToken(data.tombolaToken);
+  });
 }
 
 view.element("unstarted").remove();

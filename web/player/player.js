@@ -1,18 +1,22 @@
-// Plays a channel in a video element, and shows only what it has verified. It knows nothing of the page around it.
+// Plays a channel or a recording in a video element, and shows only what it has verified. It knows nothing of the page
+// around it.
 //
-// The feed brings segments, and the buffer gives them to the browser. Trouble on the network never reaches the buffer,
+// A feed brings segments, and the buffer gives them to the browser. Trouble on the network never reaches the buffer,
 // so it costs no viewer their place.
-/** @import { Cause, Segment } from "./feed.js" */
+/** @import { OnRefused } from "./channel.js" */
+/** @import { Segment, Verified, Viewer } from "./feed.js" */
 /** @import { Liveness } from "./liveness.js" */
-/** @import { Verdict, Wanted } from "./proof.js" */
+/** @import { Recording } from "./recording.js" */
+/** @import { Address } from "./source.js" */
+/** @import { Cause } from "./steps.js" */
 import { canDecode, MediaBuffer } from "./buffer.js";
-import { Channel } from "./channel.js";
 import { Feed } from "./feed.js";
-import { Gateways } from "./gateways.js";
 import { Ladder } from "./ladder.js";
-import { liveness, over, stopped } from "./liveness.js";
+import { liveness, over, recorded, stopped } from "./liveness.js";
 import { Pace } from "./pace.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
+import { RecordedFeed } from "./recorded-feed.js";
+import { Source } from "./source.js";
 
 const tickMs = 100;
 /** A paused viewer's video is fetched this many seconds ahead. */
@@ -25,36 +29,40 @@ const stallMs = 700;
 const nudgeAfterMs = 300;
 /** A buffer is replaced once the browser has had later video for this long, and played none. */
 const stuckAfterMs = 4000;
+/** A viewer within this many seconds of a growing recording's end has no newer video to go to. */
+const nearEnd = 20;
 
 /**
  * @typedef {Cause | "playing" | "soundOnly" | "noPicture" | "paused" | "pausedBeforeNext" | "ready"} State
+ *
+ * The times that a viewer can go to, and their own. With a recording they are seconds from its start. Without one they
+ * are the video's times that are in hand. While the broadcast lasts, they end where a live viewer would be.
+ * @typedef {{start: number, end: number, at: number, recording?: Recording}} Seekable
  *
  * @typedef {object} Status
  * @property {State} state
  * @property {boolean} paused
  * @property {boolean} behind there is newer video than the viewer would come to by watching
  * @property {string[]} qualities what the viewer can choose, highest first
- * @property {{start: number, end: number, at: number}} [seekable] the video's times that are in hand, and the viewer's
- * @property {Verdict} [onScreen] the segment that is playing, or last played
+ * @property {Seekable} [seekable]
+ * @property {Verified} [onScreen] the segment that is playing, or last played
  * @property {Liveness} [liveness] of that segment
  *
  * @typedef {object} Observer
  * @property {(status: Status) => void} onStatus is called several times a second
- * @property {(verdict: Verdict) => void} onVerified
- * @property {(wanted: Wanted, error: Error) => void} onRefused is called for each copy that fails its proof
+ * @property {(verdict: Verified) => void} onVerified
+ * @property {OnRefused} onRefused
  * @property {(position: number) => void} onGap
  * @property {(base: string) => void} onGateway is called with the one that has just answered
- *
- * @typedef {object} Source
- * @property {string} network the key that every proof must lead back to, in hex
- * @property {string} channel
- * @property {string[]} bases each gateway's URL of the channel's folder, the preferred one first
  */
 
 export class Player {
   #video;
   #observer;
+  #source;
+  /** @type {Feed | RecordedFeed} */
   #feed;
+  #feedLife = new AbortController();
   #ladder = new Ladder();
   #pace = new Pace();
   #life = new AbortController();
@@ -63,9 +71,9 @@ export class Player {
   /** @type {Segment[]} those that are in no buffer yet */
   #queue = [];
   #queuedAt = 0;
-  /** @type {Verdict | undefined} */
+  /** @type {Verified | undefined} */
   #newest;
-  /** @type {{verdict: Verdict, capturedAt: number} | undefined} */
+  /** @type {{verdict: Verified, played: number} | undefined} */
   #onScreen;
   /** By the viewer, or by a browser that lets nothing start unasked. It outlasts a buffer. */
   #paused = false;
@@ -82,39 +90,46 @@ export class Player {
   /**
    * Starts to play.
    * @param {HTMLVideoElement} video
-   * @param {Source} source
+   * @param {Address} address
    * @param {Observer} observer
    */
-  constructor(video, { network, channel, bases }, observer) {
+  constructor(video, address, observer) {
     this.#video = video;
     this.#observer = observer;
-    const gateways = new Gateways(bases, observer.onGateway);
-    this.#feed = new Feed(new Channel({ network, channel }, gateways, observer.onRefused), this.#ladder, {
-      liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.jumpAt } : undefined),
-      starved: () => this.#starved,
-      full: () => this.#ahead > mostAhead,
-      canDecode,
-      onInterval: (seconds) => this.#pace.noteInterval(seconds),
-      onSegment: (segment) => this.#take(segment),
-      onGap: observer.onGap,
+    this.#source = new Source(address, {
+      onRefused: observer.onRefused,
+      onGateway: (base, ofRecording) => ofRecording === !this.#live && observer.onGateway(base),
     });
+    const { live, recording } = this.#source;
+    this.#feed = live
+      ? new Feed(live, this.#ladder, this.#viewer)
+      : this.#feedOf(/** @type {Recording} */ (recording), { start: address.start ?? 0 });
     const { signal } = this.#life;
     for (const event of ["play", "pause", "seeking", "ended"]) {
       video.addEventListener(event, () => this.#tick(), { signal });
     }
     const timer = setInterval(() => this.#tick(), tickMs);
     signal.addEventListener("abort", () => clearInterval(timer));
-    this.#feed.run(signal);
+    this.#feed.run(this.#feedLife.signal);
+    this.#source.followRecording(signal);
   }
 
   /** Ends it for good. */
   stop() {
     this.#life.abort();
+    this.#feedLife.abort();
     this.#dropBuffer();
   }
 
+  /** Uses another playback token from the next request on. @param {string} token */
+  setToken(token) {
+    this.#source.token = token;
+    if (this.#feed.cause === "notAuthorised") this.#feed.interrupt();
+  }
+
   play() {
-    if (this.#movedAt === -Infinity) return this.goLive(); // Nothing has played, so there is no place to keep.
+    if (this.#live && this.#movedAt === -Infinity) return this.goLive(); // Nothing has played, so there is no place to keep.
+    if (!this.#live && this.#video.ended && this.#feed.exhausted) this.seek(0);
     this.#start();
   }
 
@@ -123,23 +138,36 @@ export class Player {
     this.#video.pause();
   }
 
-  /** Goes to one of the video's times, or as near to it as there is video. @param {number} time */
+  /** Goes to one of the times of Status.seekable, or as near to it as there is video. @param {number} time */
   seek(time) {
     const range = this.#seekable();
     if (!range) return;
     if (time >= range.end && !this.#feed.over) return this.goLive();
-    this.#video.currentTime = Math.min(Math.max(time, range.start), range.end);
+    const start = Math.min(Math.max(time, range.start), range.end);
+    const inHand = range.recording ? this.#buffer?.find(start, ({ verdict }) => this.#placeOf(verdict)?.start) : start;
+    if (inHand !== undefined) this.#video.currentTime = inHand;
+    else if (range.recording) this.#jumpTo(this.#feedOf(range.recording, { start }));
   }
 
+  /** Goes so many seconds on, or back. @param {number} seconds */
+  skip(seconds) {
+    this.seek((this.#seekable()?.at ?? 0) + seconds);
+  }
+
+  /** A player of one recording goes to its newest video, since its token may open nothing else. */
   goLive() {
-    this.#following = true;
-    if (this.#feed.backlog > this.#pace.delay) {
-      this.#queue = [];
-      this.#dropBuffer();
-      this.#feed.interrupt();
-    } else {
-      this.#skipToNewest();
+    const { live, recording } = this.#source;
+    if (this.#live && this.#live.backlog <= this.#pace.delay) {
+      this.#skipToNewest(this.#live);
+    } else if (this.#live) {
+      this.#dropVideo();
+      this.#live.interrupt();
+    } else if (live) {
+      this.#jumpTo(new Feed(live, this.#ladder, this.#viewer));
+    } else if (recording) {
+      this.#jumpTo(this.#feedOf(recording, { start: Math.max(recording.seconds - this.#pace.delay, 0) }));
     }
+    this.#following = true;
     this.#start();
   }
 
@@ -151,9 +179,56 @@ export class Player {
     this.#ladder.wanted = rendition;
     const current = this.#buffer?.playhead().segment ?? this.#queue.at(0);
     if (!current || this.#video.ended || this.#atLiveEdge) return this.#feed.interrupt();
-    this.#queue = [];
-    this.#dropBuffer();
-    this.#feed.seek(current.verdict.position);
+    const range = this.#seekable();
+    if (range?.recording) return this.#jumpTo(this.#feedOf(range.recording, { start: range.at }));
+    this.#dropVideo();
+    this.#live?.seek(current.verdict.position);
+  }
+
+  /** @returns {Viewer} */
+  get #viewer() {
+    return {
+      liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.jumpAt } : undefined),
+      starved: () => this.#starved,
+      full: () => this.#ahead > mostAhead,
+      canDecode,
+      onInterval: (seconds) => this.#pace.noteInterval(seconds),
+      onSegment: (segment) => this.#take(segment),
+      onGap: this.#observer.onGap,
+    };
+  }
+
+  /**
+   * @param {Recording} recording
+   * @param {{start: number, number?: number}} from
+   */
+  #feedOf(recording, from) {
+    return new RecordedFeed(recording, from, this.#ladder, this.#viewer);
+  }
+
+  /** Lets another feed follow on from what is in hand. @param {Feed | RecordedFeed} feed */
+  #switchTo(feed) {
+    this.#feedLife.abort();
+    [this.#feed, this.#feedLife] = [feed, new AbortController()];
+    feed.run(this.#feedLife.signal);
+  }
+
+  /** @param {Feed | RecordedFeed} feed */
+  #jumpTo(feed) {
+    this.#dropVideo();
+    [this.#onScreen, this.#stalled] = [undefined, true];
+    this.#movedAt = Math.min(this.#movedAt, performance.now() - stallMs);
+    this.#switchTo(feed);
+  }
+
+  /** The feed, if it is the live channel's. */
+  get #live() {
+    return this.#feed instanceof Feed ? this.#feed : undefined;
+  }
+
+  /** Says where a segment is in the recording, if there is one. @param {Verified} verdict */
+  #placeOf(verdict) {
+    return verdict.recorded ?? this.#source.recording?.placeOf(verdict.position);
   }
 
   /** The seconds of verified video that have yet to play. */
@@ -161,13 +236,13 @@ export class Player {
     return (this.#buffer?.playhead().ahead ?? 0) + secondsOf(this.#queue);
   }
 
-  /** The seconds between the picture and the live edge, which moves on until the next segment is due. */
-  get #lag() {
-    return this.#ahead + this.#feed.backlog + Math.min(this.#feed.age, this.#pace.interval);
+  /** The seconds between the picture and the live edge, which moves on until the next segment is due. @param {Feed} live */
+  #lag(live) {
+    return this.#ahead + live.backlog + Math.min(live.age, this.#pace.interval);
   }
 
   get #atLiveEdge() {
-    return this.#following && !this.#feed.over;
+    return this.#following && this.#live?.over === false;
   }
 
   get #starved() {
@@ -193,14 +268,19 @@ export class Player {
     [this.#buffer, this.#time, this.#stuckAt, this.#nudged] = [undefined, 0, undefined, false];
   }
 
-  /** Skips all that is in hand but for the live delay. */
-  #skipToNewest() {
+  #dropVideo() {
+    this.#queue = [];
+    this.#dropBuffer();
+  }
+
+  /** Skips all that is in hand but for the live delay. @param {Feed} live */
+  #skipToNewest(live) {
     const { buffered, currentTime } = this.#video;
     if (this.#queue.length > 0) {
       this.#queue = lastSeconds(this.#queue, this.#pace.delay);
       this.#dropBuffer();
     } else if (buffered.length > 0) {
-      const wanted = currentTime + this.#lag - this.#feed.backlog - this.#pace.delay;
+      const wanted = currentTime + this.#lag(live) - live.backlog - this.#pace.delay;
       this.#video.currentTime = Math.max(currentTime, Math.min(wanted, buffered.end(buffered.length - 1) - 1));
     }
   }
@@ -211,6 +291,7 @@ export class Player {
     this.#stayInBuffer();
     this.#unstick();
     this.#keepPace();
+    this.#keepPlace();
     this.#fillBuffer();
     this.#observer.onStatus(this.#status());
   }
@@ -226,8 +307,7 @@ export class Player {
       if (moved > 0.02 && !video.paused && !video.seeking) [this.#movedAt, this.#undecodable] = [now, false];
       if (video.readyState >= video.HAVE_CURRENT_DATA || video.seeking) {
         const { segment, played } = this.#buffer.playhead();
-        const { verdict } = segment;
-        this.#onScreen = { verdict, capturedAt: verdict.time && verdict.time + 1000 * played };
+        this.#onScreen = { verdict: segment.verdict, played };
       }
     }
     const stalled = video.ended || now - this.#movedAt > stallMs;
@@ -270,17 +350,27 @@ export class Player {
   }
 
   #keepPace() {
-    const current = this.#feed.age < this.#pace.interval + 0.5; // While nothing is being listed, the lag shrinks by itself.
+    const live = this.#live;
+    if (!live) return this.#pace.steer(this.#video, this.#pace.delay);
+    const current = live.age < this.#pace.interval + 0.5; // While nothing is being listed, the lag shrinks by itself.
     if (this.#paused) this.#following = false;
-    else if (current && this.#lag < this.#pace.delay + 1) this.#following = true;
-    if (this.#atLiveEdge && !this.#stalled && this.#ahead > this.#pace.jumpAt) this.#skipToNewest();
-    this.#pace.steer(this.#video, this.#atLiveEdge ? this.#lag : this.#pace.delay);
+    else if (current && this.#lag(live) < this.#pace.delay + 1) this.#following = true;
+    if (this.#atLiveEdge && !this.#stalled && this.#ahead > this.#pace.jumpAt) this.#skipToNewest(live);
+    this.#pace.steer(this.#video, this.#atLiveEdge ? this.#lag(live) : this.#pace.delay);
+  }
+
+  /** The live playlist would soon leave a paused viewer's place behind, so the recording takes over. */
+  #keepPlace() {
+    if (!this.#live || this.#following || this.#movedAt === -Infinity || this.#ahead <= mostAhead) return;
+    const { recording } = this.#source;
+    const next = this.#newest && recording?.placeOf(this.#newest.position + 1);
+    if (recording && next) this.#switchTo(this.#feedOf(recording, next));
   }
 
   /** Moves the queue to the buffer. Segments with other tracks wait until that has played out, and get a new one. */
   #fillBuffer() {
     const queue = this.#queue;
-    const lone = queue.length === 1 && this.#feed.backlog === 0 && !this.#feed.over;
+    const lone = queue.length === 1 && !this.#feed.hasMore && !this.#feed.over;
     if (lone && this.#starved && performance.now() - this.#queuedAt < headStartMs) return;
     if (queue.length > 0 && (!this.#buffer || this.#video.ended)) {
       this.#dropBuffer();
@@ -296,19 +386,57 @@ export class Player {
   /** @returns {Status} */
   #status() {
     const onScreen = this.#onScreen?.verdict;
-    const superseded = onScreen !== undefined && onScreen.broadcast !== this.#newest?.broadcast;
-    const behind = !this.#following && (superseded || (!this.#feed.over && this.#lag > this.#pace.behindAt));
-    const state = this.#state(superseded);
+    const live = this.#live;
+    const superseded = live !== undefined && onScreen !== undefined && onScreen.broadcast !== this.#newest?.broadcast;
     const [paused, qualities, seekable] = [this.#paused, this.#ladder.choices, this.#seekable()];
-    return { state, paused, behind, qualities, seekable, onScreen, liveness: this.#liveness(behind) };
+    const behind = live ? this.#isBehind(live, superseded) : this.#canLeaveRecording(seekable);
+    return {
+      state: this.#state(superseded),
+      paused,
+      behind,
+      qualities,
+      seekable,
+      onScreen,
+      liveness: this.#liveness(behind),
+    };
   }
 
-  /** It ends where a live viewer would be. */
+  /**
+   * @param {Feed} live
+   * @param {boolean} superseded
+   */
+  #isBehind(live, superseded) {
+    return !this.#following && (superseded || (!live.over && this.#lag(live) > this.#pace.behindAt));
+  }
+
+  /** @param {Seekable | undefined} range */
+  #canLeaveRecording(range) {
+    if (this.#source.live) return this.#source.recording?.ready !== true;
+    return range !== undefined && !this.#feed.over && range.end - range.at > nearEnd;
+  }
+
+  /** @returns {Seekable | undefined} */
   #seekable() {
+    const [feed, onScreen] = [this.#feed, this.#onScreen];
+    const start = onScreen && this.#placeOf(onScreen.verdict)?.start;
+    const at = onScreen && start !== undefined ? start + onScreen.played : undefined;
+    if (feed instanceof RecordedFeed) {
+      const { recording, from } = feed;
+      return recording.entries > 0 ? { start: 0, end: recording.seconds, at: at ?? from, recording } : undefined;
+    }
+    const { recording } = this.#source;
+    if (!recording || (at === undefined && (onScreen || recording.ready))) return this.#inHand(feed);
+    if (at === undefined) return { start: 0, end: recording.seconds, at: recording.seconds, recording };
+    const later = feed.over ? this.#ahead + feed.backlog : this.#lag(feed) - this.#pace.delay;
+    return { start: 0, end: this.#atLiveEdge ? at : at + Math.max(later, 0), at, recording };
+  }
+
+  /** @param {Feed} live */
+  #inHand(live) {
     const { buffered, currentTime: at } = this.#video;
     if (!this.#buffer || buffered.length === 0) return undefined;
     const last = buffered.end(buffered.length - 1);
-    const end = this.#feed.over ? last : Math.min(at + this.#lag - this.#pace.delay, last);
+    const end = live.over ? last : Math.min(at + this.#lag(live) - this.#pace.delay, last);
     return { start: buffered.start(0), end: this.#atLiveEdge ? at : Math.max(end, at), at };
   }
 
@@ -326,11 +454,16 @@ export class Player {
   /** @param {boolean} behind */
   #liveness(behind) {
     if (!this.#onScreen) return undefined;
-    if (this.#feed.over) return over;
+    const [feed, { verdict, played }] = [this.#feed, this.#onScreen];
+    const capturedAt = verdict.time && verdict.time + 1000 * played;
+    if (feed instanceof RecordedFeed) return recorded(capturedAt, Date.now(), feed.recording);
+    if (feed.over) return over;
     if (this.#starved) return stopped;
-    const { capturedAt } = this.#onScreen;
     // An encoder's absence takes no time in the buffer, but the viewer is behind by that too.
-    const lagMs = Math.max(1000 * (this.#lag - this.#pace.delay), capturedAt && (this.#newest?.time ?? 0) - capturedAt);
+    const lagMs = Math.max(
+      1000 * (this.#lag(feed) - this.#pace.delay),
+      capturedAt && (this.#newest?.time ?? 0) - capturedAt,
+    );
     return liveness(capturedAt, Date.now(), behind ? lagMs : 0);
   }
 }

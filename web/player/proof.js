@@ -33,13 +33,13 @@ export class ForeignProof extends Error {
 }
 
 /** @param {Uint8Array} data */
-const sum = (data) => etc.bytesToHex(blake3(data));
+export const sum = (data) => etc.bytesToHex(blake3(data));
 
 /**
  * @param {string} key
  * @param {Signed} statement
  */
-const signs = (key, statement) => verify(etc.hexToBytes(key), statement.message, statement.signature);
+export const signs = (key, statement) => verify(etc.hexToBytes(key), statement.message, statement.signature);
 
 /** @param {Reader} r */
 function readSource(r) {
@@ -84,7 +84,7 @@ function readSeal(r) {
 }
 
 /** Reads the statements of one network. */
-class StatementReader extends Reader {
+export class StatementReader extends Reader {
   /**
    * @param {Uint8Array} data
    * @param {string} network
@@ -243,7 +243,7 @@ export function claimOf(proof) {
  * @param {string} otherwise
  * @returns {asserts ok}
  */
-function check(ok, otherwise) {
+export function check(ok, otherwise) {
   if (!ok) throw new Error(otherwise);
 }
 

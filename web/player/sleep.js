@@ -4,6 +4,10 @@
  */
 export const sleep = (ms, signal) =>
   new Promise((resolve) => {
-    setTimeout(resolve, signal.aborted ? 0 : ms);
-    signal.addEventListener("abort", () => resolve());
+    const wake = () => {
+      signal.removeEventListener("abort", wake);
+      resolve();
+    };
+    setTimeout(wake, signal.aborted ? 0 : ms);
+    signal.addEventListener("abort", wake);
   });

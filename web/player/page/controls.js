@@ -1,6 +1,7 @@
 // The player's controls. The browser's own would offer video that has gone, and hide the notices in full screen.
 /** @import { Player, Status } from "../player.js" */
 import * as quality from "./quality.js";
+import * as timeline from "./timeline.js";
 import { element } from "./view.js";
 
 /** The controls fade once the viewer has left them alone for this long. */
@@ -9,11 +10,9 @@ const stepSeconds = 5;
 
 const screen = element("screen");
 const video = /** @type {HTMLVideoElement} */ (element("video"));
-const timeline = /** @type {HTMLInputElement} */ (element("timeline"));
 const volume = /** @type {HTMLInputElement} */ (element("volume"));
 
 let idleTimer = 0;
-let dragging = false;
 /** The index of the captions that are shown, or -1. */
 let captions = -1;
 
@@ -60,9 +59,7 @@ export function connect(player) {
   element("full-screen").addEventListener("click", toggleFullScreen);
   element("go-live").addEventListener("click", () => player.goLive());
   volume.addEventListener("input", () => Object.assign(video, { muted: false, volume: volume.valueAsNumber }));
-  timeline.addEventListener("input", () => player.seek(timeline.valueAsNumber));
-  timeline.addEventListener("pointerdown", () => (dragging = true));
-  for (const event of ["pointerup", "pointercancel"]) addEventListener(event, () => (dragging = false));
+  timeline.connect(player);
   quality.connect(player);
 
   // A tap that brings the controls back does nothing else.
@@ -82,8 +79,8 @@ export function connect(player) {
     m: toggleSound,
     c: nextCaptions,
     f: toggleFullScreen,
-    ArrowLeft: () => player.seek(video.currentTime - stepSeconds),
-    ArrowRight: () => player.seek(video.currentTime + stepSeconds),
+    ArrowLeft: () => player.skip(-stepSeconds),
+    ArrowRight: () => player.skip(stepSeconds),
   };
   addEventListener("keydown", (event) => {
     const { key, target, ctrlKey, metaKey, altKey } = event;
@@ -98,7 +95,8 @@ export function connect(player) {
 }
 
 /** @param {Status} status */
-export function show({ paused, behind, qualities, seekable }) {
+export function show(status) {
+  const { paused, behind, qualities } = status;
   const [stopped, silent, full] = [
     paused || video.ended,
     video.muted || video.volume === 0,
@@ -113,9 +111,5 @@ export function show({ paused, behind, qualities, seekable }) {
   element("go-live").hidden = !behind;
   volume.valueAsNumber = silent ? 0 : video.volume;
   quality.offer(qualities);
-
-  timeline.disabled = !seekable;
-  if (dragging) return;
-  const { start, end, at } = seekable ?? { start: 0, end: 0, at: 0 };
-  Object.assign(timeline, { min: start, max: end, value: at, ariaValueText: `${Math.round(end - at)} s from the end` });
+  timeline.show(status);
 }

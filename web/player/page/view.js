@@ -1,7 +1,8 @@
 // All that the page shows. Names and errors come from the network, so they are only ever set as text.
+/** @import { Verified } from "../feed.js" */
 /** @import { Liveness } from "../liveness.js" */
 /** @import { Status } from "../player.js" */
-/** @import { Verdict, Wanted } from "../proof.js" */
+/** @import { Wanted } from "../proof.js" */
 /** @import { Words } from "./states.js" */
 import { audioRendition } from "../proof.js";
 import { states } from "./states.js";
@@ -10,7 +11,7 @@ const tiles = 24;
 const alertMs = 15_000;
 let alertTimer = 0;
 let keyOrigin = "";
-/** @type {Verdict | undefined} */
+/** @type {Verified | undefined} */
 let shown;
 
 /** @param {string} id */
@@ -20,7 +21,7 @@ export const element = (id) => /** @type {HTMLElement} */ (document.getElementBy
  * @param {string} id
  * @param {string} text
  */
-function setText(id, text) {
+export function setText(id, text) {
   // A screen reader would read out a live region each time that it is set.
   if (element(id).textContent !== text) element(id).textContent = text;
 }
@@ -46,7 +47,7 @@ export function showStatus({ state, onScreen, liveness }) {
   if (onScreen && onScreen !== shown) showPlaying(onScreen);
   shown = onScreen;
   if (liveness) showDelay(liveness);
-  showState(states[state]);
+  showState({ ...states[state], verified: states[state].verified && onScreen !== undefined });
 }
 
 /** @param {string} base */
@@ -75,7 +76,7 @@ function showLink(id, hex, note) {
   setText(`${id}-note`, note);
 }
 
-/** @param {Verdict} v */
+/** @param {Verified} v */
 function workerNote(v) {
   if (v.worker === "") {
     const audio = v.rendition === audioRendition;
@@ -95,7 +96,7 @@ function showDelay({ state, text, detail }) {
 
 /**
  * Shows the chain behind the segment that is on screen.
- * @param {Verdict} v
+ * @param {Verified} v
  */
 function showPlaying(v) {
   element("chain").dataset.position = String(v.position);
@@ -106,6 +107,11 @@ function showPlaying(v) {
   showLink("worker", v.worker || "none", workerNote(v));
   const accepted = v.worker ? "the worker's receipt" : "the source";
   showLink("sealer", v.gatewayKey, `${v.gateway} accepted ${accepted} and sealed it.`);
+  element("recorder-link").hidden = !v.recorded;
+  if (v.recorded) {
+    const { recorder, recorderKey, number } = v.recorded;
+    showLink("recorder", recorderKey, `${recorder} signed that proof as number ${number} of this recording.`);
+  }
   showLink("hash", v.hash, `${v.bytes.toLocaleString("en")} bytes, hashed in this browser before playing.`);
   for (const item of element("segments").children) {
     item.ariaCurrent = item.textContent === String(v.position) ? "true" : null;
@@ -118,15 +124,18 @@ function showPlaying(v) {
  */
 function tile(position) {
   const list = element("segments");
+  // A seek in a recording leaves the old tiles behind.
+  for (const item of [...list.children]) if (Math.abs(Number(item.textContent) - position) > tiles) item.remove();
   const next = [...list.children].find((item) => Number(item.textContent) >= position);
   if (next?.textContent === String(position)) return next;
   const item = Object.assign(document.createElement("li"), { textContent: String(position) });
   list.insertBefore(item, next ?? null);
-  if (list.children.length > tiles) list.firstElementChild?.remove();
+  if (list.children.length > tiles)
+    (item.previousElementSibling ? list.firstElementChild : list.lastElementChild)?.remove();
   return item;
 }
 
-/** @param {Verdict} v */
+/** @param {Verified} v */
 export function showVerified(v) {
   count("verified");
   tile(v.position).classList.add("verified");
@@ -142,13 +151,14 @@ export function showGap(position) {
 }
 
 /**
- * @param {Wanted} wanted
+ * @param {Wanted | undefined} wanted
  * @param {string} reason
  */
 export function showRefused(wanted, reason) {
   count("refused");
-  tile(wanted.position).classList.add("refused");
-  setText("alert", `Refused a copy of segment ${wanted.position} (${wanted.rendition}): ${reason}.`);
+  if (wanted) tile(wanted.position).classList.add("refused");
+  const what = wanted ? `segment ${wanted.position} (${wanted.rendition})` : "the recording's manifest";
+  setText("alert", `Refused a copy of ${what}: ${reason}.`);
   element("alert").hidden = false;
   clearTimeout(alertTimer);
   alertTimer = setTimeout(() => {

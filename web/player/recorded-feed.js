@@ -1,0 +1,130 @@
+// Hands on a recording's verified segments in order, from some place in it. Each seek makes a new one.
+/** @import { Viewer } from "./feed.js" */
+/** @import { Ladder } from "./ladder.js" */
+/** @import { RecordedEntry } from "./manifest.js" */
+/** @import { Recording } from "./recording.js" */
+/** @import { Cause } from "./steps.js" */
+import { Downloads } from "./downloads.js";
+import { skipAfterFailures } from "./feed.js";
+import { audioRendition } from "./proof.js";
+import { causeOf, Steps, Undecodable } from "./steps.js";
+
+/** A browser shows nothing of a segment that it enters closer to its end than this many seconds. */
+const leastShown = 0.3;
+
+export class RecordedFeed {
+  #ladder;
+  #viewer;
+  #steps = new Steps();
+  #downloads;
+  #from;
+  /** @type {number | undefined} the number of the entry to fetch next */
+  #next;
+  /** @type {number | undefined} that of the last that was handed on */
+  #last;
+  /** How often the entry at #next has come damaged. */
+  #failures = 0;
+
+  /**
+   * @param {Recording} recording
+   * @param {{start: number, number?: number}} from the seconds into the recording, and that entry if it is known
+   * @param {Ladder} ladder
+   * @param {Viewer} viewer
+   */
+  constructor(recording, from, ladder, viewer) {
+    this.recording = recording;
+    this.#from = from.start;
+    this.#next = from.number;
+    this.#ladder = ladder;
+    this.#viewer = viewer;
+    this.#downloads = new Downloads(ladder, () => this.interrupt());
+  }
+
+  /** @param {AbortSignal} signal ends it */
+  run(signal) {
+    return this.#steps.run(signal, (step) => this.#advance(step));
+  }
+
+  interrupt() {
+    this.#steps.interrupt();
+  }
+
+  /** The seconds into the recording at which it began. */
+  get from() {
+    return Math.min(this.#from, this.recording.seconds);
+  }
+
+  get over() {
+    return this.recording.ready;
+  }
+
+  get exhausted() {
+    return this.over && !this.hasMore;
+  }
+
+  /** Whether there are entries that it has yet to hand on. */
+  get hasMore() {
+    return (this.#next ?? 0) < this.recording.entries;
+  }
+
+  /** @returns {Cause} */
+  get cause() {
+    const waiting = this.#last === undefined ? "loading" : "buffering";
+    return this.#downloads.slowness ?? this.#steps.failure ?? (this.exhausted ? "recordingEnded" : waiting);
+  }
+
+  /** @param {AbortSignal} step */
+  async #advance(step) {
+    if (this.exhausted || this.#viewer.full()) return false;
+    await Promise.all([this.hasMore || this.recording.refresh(step), this.#ladder.empty && this.#readLadder(step)]);
+    if (!this.hasMore) return false;
+    this.#next ??= await this.#findStart(step);
+    const number = this.#next;
+    const entry = await this.recording.entry(step, number);
+    const rendition = this.#failures < skipAfterFailures ? this.#choose(entry) : undefined;
+    if (rendition) await this.#handOn(step, number, entry, rendition);
+    else this.#viewer.onGap(entry.position);
+    [this.#next, this.#failures] = [number + 1, 0];
+    return true;
+  }
+
+  /** @param {AbortSignal} step */
+  async #readLadder(step) {
+    const playable = (await this.recording.renditions(step)).filter(({ codecs }) => this.#viewer.canDecode(codecs));
+    if (playable.length === 0) throw new Undecodable();
+    this.#ladder.set(playable);
+  }
+
+  /** @param {AbortSignal} step */
+  async #findStart(step) {
+    if (this.#from >= this.recording.seconds && !this.over) await this.recording.refresh(step);
+    return this.recording.numberAt(step, this.#from);
+  }
+
+  /** An earlier broadcast in the recording may have had other renditions than the ladder. @param {RecordedEntry} entry */
+  #choose({ renditions }) {
+    const others = renditions.filter((name) => name !== audioRendition).reverse();
+    return [...this.#ladder.preference(), ...others, audioRendition].find((name) => renditions.includes(name));
+  }
+
+  /**
+   * @param {AbortSignal} step
+   * @param {number} number
+   * @param {RecordedEntry} entry
+   * @param {string} rendition
+   */
+  async #handOn(step, number, { start, seconds, discontinuity }, rendition) {
+    const fetched = await this.#downloads
+      .measure(rendition, seconds, (onProgress) => this.recording.segment(step, rendition, number, onProgress))
+      .catch((error) => {
+        // An outage loses the viewer nothing, since the segment will be there afterwards.
+        if (causeOf(error) === "refused" || error.status === 500) this.#failures++;
+        throw error;
+      });
+    step.throwIfAborted();
+    const continues = !discontinuity && this.#last === number - 1;
+    const skip = Math.max(Math.min(this.#from - start, seconds - leastShown), 0);
+    this.#viewer.onSegment({ ...fetched, seconds, continues, skip: this.#last === undefined ? skip : 0 });
+    this.#last = number;
+  }
+}

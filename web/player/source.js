@@ -1,0 +1,85 @@
+// What a player can ask for: a live channel and its recording, or one past broadcast. It holds the viewer's token.
+/** @import { OnRefused } from "./channel.js" */
+import { Channel } from "./channel.js";
+import { download, Gateways } from "./gateways.js";
+import { patiently, Recording } from "./recording.js";
+import { sleep } from "./sleep.js";
+import { causeOf } from "./steps.js";
+
+/** How often a player asks whether its channel is being recorded, or how far the recording has come. */
+const recordingEveryMs = 10_000;
+
+/**
+ * @typedef {object} Address
+ * @property {string} network the key that every proof must lead back to, in hex
+ * @property {string} name a channel's name, or a recording's ID
+ * @property {string[]} gateways their base URLs, each with a final slash, the preferred one first
+ * @property {string} [token] for a private channel
+ * @property {number} [start] the seconds into a recording at which to begin
+ */
+
+/** A recording's ID begins with its channel's name. @param {string} name */
+export const channelOf = (name) => /^(.+)\.[0-9a-f]{24}$/.exec(name)?.[1] ?? name;
+
+export class Source {
+  #address;
+  #onRefused;
+  #onGateway;
+  /** @type {Channel | undefined} it is absent for a past broadcast */
+  live;
+  /** @type {Recording | undefined} */
+  recording;
+
+  /**
+   * @param {Address} address
+   * @param {{onRefused: OnRefused, onGateway: (base: string, recorded: boolean) => void}} observer
+   */
+  constructor(address, { onRefused, onGateway }) {
+    const { network, name, token = "" } = address;
+    this.#address = address;
+    this.#onRefused = onRefused;
+    this.#onGateway = onGateway;
+    this.token = token;
+    if (channelOf(name) === name)
+      this.live = new Channel({ network, channel: name }, this.#folder("hls", name), onRefused);
+    else this.recording = this.#open(name);
+  }
+
+  /** Keeps `recording` up to date. A live channel plays on without it. @param {AbortSignal} signal ends it */
+  async followRecording(signal) {
+    while (!signal.aborted && (this.live || !this.recording?.ready)) {
+      try {
+        const growing = this.recording && !this.recording.ready ? this.recording : await this.#findRecording(signal);
+        await growing.readEnd(signal);
+        this.recording = growing;
+      } catch (error) {
+        if (this.live && causeOf(error) === "noRecording") this.recording = undefined;
+      }
+      await sleep(recordingEveryMs, signal);
+    }
+  }
+
+  /** @param {AbortSignal} signal */
+  async #findRecording(signal) {
+    const gateways = this.#folder("vod", this.#address.name);
+    const answer = await gateways.withFailover(signal, (at) => download(at, "current.json", patiently));
+    return this.#open(String(JSON.parse(new TextDecoder().decode(answer)).id));
+  }
+
+  /** @param {string} id */
+  #open(id) {
+    const { network, name } = this.#address;
+    return new Recording({ network, channel: channelOf(name), id }, this.#folder("vod", id), this.#onRefused);
+  }
+
+  /**
+   * Each folder has its own failover, so that the recorders' trouble moves no live viewer.
+   * @param {"hls" | "vod"} route
+   * @param {string} name
+   */
+  #folder(route, name) {
+    const prefix = () => this.token && `t/${encodeURIComponent(this.token)}/`;
+    const path = () => `${prefix()}${route}/${encodeURIComponent(name)}/`;
+    return new Gateways(this.#address.gateways, (base) => this.#onGateway(base, route === "vod"), path);
+  }
+}
