@@ -18,7 +18,7 @@ const (
 	SilentAfter = 3 * time.Second
 	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
 	LostAfter = 1500 * time.Millisecond
-	// A publisher reports an encoder that is on air every PublisherReportEvery, if at all. It may show no pulse for publisherLostAfter.
+	// PublisherReportEvery is how often a publisher reports an encoder that is on air, if at all. It may show no pulse for publisherLostAfter.
 	PublisherReportEvery = 2 * time.Second
 	publisherLostAfter   = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
