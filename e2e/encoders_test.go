@@ -47,8 +47,10 @@ func TestDirectEncodersKeepThePromisesThroughFaults(t *testing.T) {
 	add("rtmp", func(g *cluster.Node, key string) []string { return []string{"-f", "flv", g.RTMPURL(key)} })
 	add("srt", func(g *cluster.Node, key string) []string { return []string{"-f", "mpegts", g.SRTURL(key)} })
 	add("upload", func(g *cluster.Node, key string) []string {
-		// Without an id of its own, the second run's first files would be retries of the first's.
 		return []string{"-f", "hls", "-method", "PUT", g.URL() + "/live/" + key + "/@" + g.Name + "/index.m3u8"}
+	})
+	add("upload-without-id", func(g *cluster.Node, key string) []string {
+		return []string{"-f", "hls", "-method", "PUT", g.URL() + "/live/" + key + "/index.m3u8"}
 	})
 	var stops []func()
 	for _, e := range encoders {
@@ -68,6 +70,7 @@ func TestDirectEncodersKeepThePromisesThroughFaults(t *testing.T) {
 	together(n.Ledgers, func(node *cluster.Node) bool { node.Kill(); return true })
 	require.NoError(t, cluster.Start(bounded(t), append([]*cluster.Node{n.Workers[0]}, n.Ledgers...)...))
 	playOn("the ledger's crash")
+	encoders[3].await(n.Gateways[1], "240p", 16) // Without an id, a first file can be taken for a retry until it is 30 s old.
 	n.Gateways[0].Kill()
 	for _, e := range encoders {
 		e.process.Kill()
