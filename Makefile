@@ -20,7 +20,7 @@ TIMED_TMPDIR ?= /dev/shm
 
 MAKEFLAGS += --no-print-directory
 
-.PHONY: run build libraries quick test needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal dist clean
+.PHONY: run build libraries quick test needs timed untimed lint unit-patient unit-simulated unit-one-thread generate journal glass dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -72,6 +72,10 @@ unit-one-thread:
 unit-simulated:
 	go test -timeout 80m $(SIMULATED)
 	go test -timeout 80m -run $(STORIES) ./internal/ingest
+
+# Times video from a camera to a screen. FLAGS='-mediamtx PATH' measures that beside Tombola, and FLAGS=-h lists the rest.
+glass: build
+	go run ./tools/glass $(FLAGS)
 
 generate:
 	$(BUF) generate
