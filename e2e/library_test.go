@@ -105,6 +105,13 @@ func TestARecordingSpansEveryBreakAndPlaysExactlyItsFrames(t *testing.T) {
 	require.Equal(t, listed, frameHashes(t, live.Playlist))
 	require.Contains(t, n.tombola("verify", live.Playlist).ok(), "6 segments")
 
+	var clip manage.Recording
+	n.tombola("clip", "create", live.ID, "--start", "5s", "--end=-2s", "--json").into(&clip)
+	require.Equal(t, clip.ID, h.await("clip.ready/" + clip.ID)["clip"])
+	require.Equal(t, listed[60:300], frameHashes(t, clip.Playlist))
+	require.Equal(t, listed[60:300], frameHashes(t, clip.MP4))
+	require.Contains(t, n.tombola("verify", clip.Playlist).ok(), "4 segments")
+
 	folder := filepath.Join(t.TempDir(), "export")
 	n.tombola("recording", "export", live.ID, folder).ok()
 	require.Equal(t, listed, frameHashes(t, filepath.Join(folder, "index.m3u8")))
@@ -151,8 +158,18 @@ func TestAPlatformManagesItsRecordings(t *testing.T) {
 	other.call(403, "GET /v1/accounts/demo/storage")
 	require.Zero(t, other.call(200, "GET /v1/accounts/other/storage")["bytes"])
 
+	const cut = `POST /v1/clips {"channel": "news", "start": -1}`
+	other.call(404, cut)
+	other.call(404, `POST /v1/clips {"recording": "`+first.ID+`", "start": 0}`)
+	require.Contains(t, owner.call(422, `POST /v1/clips {"channel": "news", "start": 1, "end": 60}`)["detail"], "outside its recording")
+	clip := owner.call(201, cut)
+	clipID, mp4URL := clip["id"].(string), clip["mp4_url"].(string)
+	other.call(404, "GET /v1/clips/"+clipID)
+	owner.call(404, "DELETE /v1/clips/"+first.ID)
+
 	cdn := startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[0].URL())
 	require.Contains(t, cdn.get("/vod/"+first.ID+"/240p.m3u8"), "#EXT-X-PLAYLIST-TYPE:EVENT")
+	require.Contains(t, cdn.get("/vod/"+clipID+"/clip.mp4"), "moov")
 	for _, recorder := range n.Recorders {
 		recorder.Kill()
 		n.tombola("verify", first.Playlist).ok()
@@ -164,6 +181,7 @@ func TestAPlatformManagesItsRecordings(t *testing.T) {
 		root.call(200, "POST /v1/"+subject+"/suspend")
 		eventually(t, "the takedown", func() bool { return statusOf(first.Playlist) == http.StatusNotFound })
 		require.Equal(t, http.StatusNotFound, statusOf(beside(first.Playlist, "0.proof")))
+		require.Equal(t, http.StatusNotFound, statusOf(mp4URL))
 		root.call(200, "POST /v1/"+subject+"/resume")
 		eventually(t, "the recording's return", func() bool { return statusOf(first.Playlist) == http.StatusOK })
 	}
@@ -171,6 +189,10 @@ func TestAPlatformManagesItsRecordings(t *testing.T) {
 	owner.call(204, "DELETE /v1/recordings/"+first.ID)
 	owner.call(404, "GET /v1/recordings/"+first.ID)
 	require.Equal(t, http.StatusNotFound, statusOf(first.Playlist))
+	require.Equal(t, []any{clip}, owner.call(200, "GET /v1/channels/news/clips")["clips"])
+	n.tombola("verify", clip["playlist_url"].(string)).ok()
+	owner.call(204, "DELETE /v1/clips/"+clipID)
+	require.Equal(t, http.StatusNotFound, statusOf(mp4URL))
 	key = owner.call(200, "POST /v1/channels/news/rotate-key")["stream_key"].(string)
 	second := record(0, first.ID)
 	require.Empty(t, owner.call(200, "GET /v1/channels/news/recordings?after="+second.ID)["recordings"])

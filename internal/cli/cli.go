@@ -28,6 +28,7 @@ type commands struct {
 	Channel   channelCommands   `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
 	Playback  playbackCommands  `cmd:"" group:"Broadcasting and watching" help:"Make tokens and signing keys for private channels."`
 	Recording recordingCommands `cmd:"" group:"Broadcasting and watching" help:"List, export and delete recordings. Needs the admin key."`
+	Clip      clipCommands      `cmd:"" group:"Broadcasting and watching" help:"Make, list and delete clips of recordings. Needs the admin key."`
 	Account   accountCommands   `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
 
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`

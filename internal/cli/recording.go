@@ -33,7 +33,7 @@ type recordingList struct {
 type recordingsResult manage.Recordings
 
 func (r recordingsResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "RECORDING\tSTATE\tSTARTED\tLENGTH\tSIZE\tPLAYLIST")
+	fmt.Fprintln(w, "ID\tSTATE\tSTARTED\tLENGTH\tSIZE\tPLAYLIST")
 	for _, each := range r.Recordings {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", each.ID, each.State, each.StartedAt.Format(time.RFC3339), length(each.Seconds), megabytes(each.Bytes), each.Playlist)
 	}
@@ -53,7 +53,7 @@ func (c recordingList) Run(ctx context.Context, w io.Writer) error {
 
 // OneRecording holds the flags of a command that names a recording.
 type OneRecording struct {
-	ID string `arg:"" help:"The recording."`
+	ID string `arg:"" help:"Its ID."`
 	Access
 }
 
@@ -64,12 +64,12 @@ type (
 )
 
 func (r recordingResult) Print(w io.Writer) {
-	lines(w, "Recording", r.ID, "Channel", r.Channel, "Account", r.Account, "State", r.State, "Started", r.StartedAt.Format(time.RFC3339))
+	lines(w, "ID", r.ID, "Channel", r.Channel, "Account", r.Account, "State", r.State, "Started", r.StartedAt.Format(time.RFC3339))
 	if !r.EndedAt.IsZero() {
 		lines(w, "Ended", r.EndedAt.Format(time.RFC3339))
 	}
 	lines(w, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Renditions", strings.Join(r.Renditions, ","),
-		"Segments", r.Segments, "Gaps", r.Gaps, "Lost segments", r.LostSegments, "Private", r.Private, "Playlist", r.Playlist, "Watch", r.Watch)
+		"Segments", r.Segments, "Gaps", r.Gaps, "Lost segments", r.LostSegments, "Private", r.Private, "Playlist", r.Playlist, "Watch", r.Watch, "MP4", r.MP4)
 }
 
 func (c recordingShow) Run(ctx context.Context, w io.Writer) error {
@@ -128,7 +128,7 @@ type recordingUsage struct {
 type storageResult library.Storage
 
 func (r storageResult) Print(w io.Writer) {
-	lines(w, "Account", r.Account, "Recordings", r.Recordings, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Counted", r.CountedAt.Format(time.RFC3339))
+	lines(w, "Account", r.Account, "Recordings", r.Recordings, "Clips", r.Clips, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Counted", r.CountedAt.Format(time.RFC3339))
 }
 
 func (c recordingUsage) Run(ctx context.Context, w io.Writer) error {

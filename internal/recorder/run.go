@@ -66,7 +66,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
 	tasks.Go(func() error { return p.giveUpOnUnknownStore(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
-	recordings := library.New(p.Store, p.Recorder, p.ledger.Library())
+	recordings := library.New(p.Store, p.Recorder, p.ledger.Library(), p.Network, p.Identity)
 	tasks.Go(func() error { recordings.RunRetention(ctx, p.Owns); return nil })
 	tasks.Go(func() error {
 		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }

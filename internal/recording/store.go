@@ -47,7 +47,7 @@ func (c Channel) Prefix() string {
 }
 
 // Numbers are inverted in keys, so that a listing begins with the newest.
-func (r Ref) prefix() string { return fmt.Sprintf("%s%08x/", r.Channel.Prefix(), ^r.Number) }
+func (r Ref) prefix() string { return fmt.Sprintf("%s%08x/", r.parentPrefix(), ^r.Number) }
 func (r Ref) packKey(pack uint32) string {
 	return fmt.Sprintf("%s%08x%s", r.prefix(), ^pack, packSuffix)
 }
@@ -89,8 +89,12 @@ func (s *Store) numbers(ctx context.Context, prefix, suffix string) iter.Seq2[ui
 
 // Recordings lists a channel's, newest first. Deleted ones are among them until they are forgotten.
 func (s *Store) Recordings(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
+	return s.refsUnder(ctx, channel, channel.Prefix())
+}
+
+func (s *Store) refsUnder(ctx context.Context, channel Channel, prefix string) iter.Seq2[Ref, error] {
 	return func(yield func(Ref, error) bool) {
-		for number, err := range s.numbers(ctx, channel.Prefix(), "/") {
+		for number, err := range s.numbers(ctx, prefix, "/") {
 			if !yield(Ref{channel, number}, err) {
 				return
 			}

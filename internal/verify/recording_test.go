@@ -23,7 +23,7 @@ import (
 )
 
 func filesOf(t *testing.T, store *recording.Store, name library.Recording) verify.Files {
-	client := recordingtest.Serve(t, recordingtest.Handler(library.New(store, store, nil), proof.RoleAdmin))
+	client := recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(store, store, nil), proof.RoleAdmin))
 	return func(ctx context.Context, file string, _ int64) ([]byte, error) {
 		got, err := client.File(ctx, library.FileRequest{Recording: name, Name: file}, library.AnySize)
 		if errors.Is(err, recording.ErrNotFound) {

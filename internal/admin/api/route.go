@@ -148,6 +148,9 @@ func explain(err error) error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)
 	}
+	if errors.As(err, new(library.InvalidClipError)) {
+		return huma.Error422UnprocessableEntity(err.Error())
+	}
 	if errors.Is(err, library.ErrUnavailable) {
 		slog.Warn("no answer from the recorders", "error", err)
 		return huma.Error503ServiceUnavailable("no recorder answered, or none could reach the store; it is safe to call again")

@@ -15,18 +15,25 @@ import (
 
 // The calls in this file go to the recorders, which take only an admin's key.
 
-// A Recording is one as users see it.
+// A Recording is one, or a clip, as users see it.
 type Recording struct {
 	library.Summary
 	Playlist string `json:"playlist_url,omitempty"`
 	Watch    string `json:"watch_url,omitempty"`
+	MP4      string `json:"mp4_url,omitempty" doc:"Only a clip has it."`
+
+	gateways addresses
 }
 
 func describeRecording(s library.Summary, gateways addresses) Recording {
+	r, folder := Recording{Summary: s, gateways: gateways}, gateways.viewers+"/vod/"+s.ID+"/"
 	if gateways.viewers == "" {
-		return Recording{Summary: s}
+		return r
 	}
-	return Recording{s, gateways.viewers + "/vod/" + s.ID + "/" + library.IndexFile, gateways.viewers + "/watch/" + s.ID}
+	if r.Playlist, r.Watch = folder+library.IndexFile, gateways.viewers+"/watch/"+s.ID; recording.IsClip(s.ID) {
+		r.MP4 = folder + library.MP4File
+	}
+	return r
 }
 
 // Recordings is one page of them.
@@ -41,15 +48,19 @@ func inStore(c *pb.Channel) recording.Channel {
 
 // Recordings lists a channel's, newest first. If an account is named, another's channel is not found.
 func (c Client) Recordings(ctx context.Context, account, channel string, page Page) (Recordings, error) {
+	return c.listRecordings(ctx, account, channel, page, false)
+}
+
+func (c Client) listRecordings(ctx context.Context, account, channel string, page Page, clips bool) (Recordings, error) {
 	result := Recordings{Recordings: []Recording{}}
-	if of, _, _ := recording.ParseID(page.After); page.After != "" && of != channel {
-		return result, refuse(connect.CodeInvalidArgument, "after must be the ID of one of this channel's recordings, such as the next of the page before")
+	if of, _, _ := recording.ParseID(page.After); page.After != "" && (of != channel || recording.IsClip(page.After) != clips) {
+		return result, refuse(connect.CodeInvalidArgument, "after must be an ID from this list, such as the next of the page before")
 	}
 	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, Name: channel})
 	if err != nil || !money.WasEverRecorded(listed.Channels[0].Settings) {
 		return result, err
 	}
-	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32}
+	request := library.ListRequest{Channel: inStore(listed.Channels[0]), After: page.After, Limit: math.MaxInt32, Clips: clips}
 	if page.Limit > 0 {
 		request.Limit = int(page.Limit) + 1 // One more shows whether there is another page.
 	}

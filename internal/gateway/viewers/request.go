@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
@@ -40,8 +41,8 @@ type Answer struct {
 	Body   []byte
 	// Hash, if set, lets the body be asked for in part, or on a condition.
 	Hash *proof.Hash
-	// Stream, if set, writes a body that is too large to hold. If it fails, the response is cut off.
-	Stream func(io.Writer) error
+	// Content, if set, is a body that is too large to hold. If it fails, the response is cut off.
+	Content io.ReadSeeker
 }
 
 // HasToken reports whether the viewer has a valid token, and so may have answers that are not public.
@@ -83,10 +84,11 @@ func (r *Request) Send(a Answer) error {
 	header := r.w.Header()
 	header["Content-Type"], header["X-Content-Type-Options"] = a.Kind.contentType, noSniff
 	r.setCaching(a.Kind.caching)
-	if a.Stream != nil {
-		if r.Method != http.MethodHead && a.Stream(r.w) != nil {
-			panic(http.ErrAbortHandler)
+	if a.Content != nil {
+		if strings.Contains(r.Header.Get("Range"), ",") {
+			r.Header.Del("Range") // Each of many ranges would cost a fetch, on a goroutine that outlives the request.
 		}
+		http.ServeContent(r.w, r.Request, "", time.Time{}, a.Content)
 		return nil
 	}
 	if a.Hash != nil {

@@ -3,7 +3,6 @@ package vod
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
@@ -28,8 +26,8 @@ const (
 	// answerLimit is how long a viewer waits for a recorder, or for the ledger. Players take an error much worse than a wait.
 	answerLimit = 6 * time.Second
 	// A fetch from a recorder costs CPU too, so a segment takes its turn before its size is known.
-	usualSegmentBytes = 1 << 20
-	rememberedLengths = 8192
+	usualSegmentBytes    = 1 << 20
+	rememberedRecordings = 8192
 )
 
 // Caches keep a recording for less time than its files stay right, so that a takedown reaches them.
@@ -63,13 +61,16 @@ type Route struct {
 	downloads downloads
 	// lengths has the most entries that each live recording was seen with, so that its playlist never shrinks when a recorder fails.
 	lengths *lru.Cache[string, int]
-	warn    rate.Sometimes
+	// lastLive has the ID of each channel's recording that was last found live.
+	lastLive *lru.Cache[recording.Channel, string]
+	warn     rate.Sometimes
 }
 
 // New returns a route whose downloads count against the budget.
 func New(registry Registry, recorders Library, memory *budget.Budget) *Route {
 	route := &Route{registry: registry, library: recorders, downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second}}
-	route.lengths, _ = lru.New[string, int](rememberedLengths) // Only a size of 0 is refused.
+	route.lengths, _ = lru.New[string, int](rememberedRecordings) // Only a size of 0 is refused.
+	route.lastLive, _ = lru.New[recording.Channel, string](rememberedRecordings)
 	return route
 }
 
@@ -92,6 +93,8 @@ func (route *Route) Serve(r *viewers.Request) error {
 	channel, err := servedChannel(ctx, route.registry, r.Subject.Channel)
 	switch {
 	case err != nil:
+	case r.Subject.Recording != "" && r.File == library.MP4File:
+		err = route.serveMP4(r, library.Recording{Channel: channel, ID: r.Subject.Recording})
 	case r.Subject.Recording != "":
 		err = route.serveFile(ctx, r, library.Recording{Channel: channel, ID: r.Subject.Recording})
 	case r.File == currentFile:
@@ -115,21 +118,6 @@ func (route *Route) explain(r *viewers.Request, err error) error {
 		return errNoRecorder
 	}
 	return err
-}
-
-func (route *Route) serveCurrent(ctx context.Context, r *viewers.Request, channel recording.Channel) error {
-	if c := route.registry.Channel(channel.Name); c == nil || !money.IsRecorded(c.Settings) {
-		return errNotRecorded
-	}
-	newest, err := route.library.List(ctx, library.ListRequest{Channel: channel, Limit: 1})
-	if err != nil {
-		return err
-	}
-	if len(newest) == 0 || !newest[0].Live() {
-		return errNotRecorded
-	}
-	body, _ := json.Marshal(map[string]string{"id": newest[0].ID})
-	return r.Send(viewers.Answer{Kind: current, Public: !newest[0].Private, Body: body})
 }
 
 func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of library.Recording) error {

@@ -17,7 +17,6 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -42,7 +41,7 @@ func (*fakeRegistry) Channel(string) *registry.Channel {
 }
 
 func recorderOf(store *recording.Store, reader recording.Reader) http.Handler {
-	return recordingtest.Handler(library.New(store, reader, nil), proof.RoleGateway)
+	return recordingtest.Handler(recordingtest.NewLibrary(store, reader, nil), proof.RoleGateway)
 }
 
 type gateway struct {

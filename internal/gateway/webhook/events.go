@@ -36,7 +36,7 @@ var (
 type Event struct {
 	// ID is the same wherever and however often one event is reported.
 	ID        string          `json:"id"`
-	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap"`
+	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted,recording.ready,recording.gap,clip.ready"`
 	Time      time.Time       `json:"time"`
 	Gateway   string          `json:"gateway"`
 	Channel   string          `json:"channel,omitempty"`
@@ -48,6 +48,7 @@ type Event struct {
 	Worker    proof.Key       `json:"worker,omitzero" required:"false"`
 	Operator  string          `json:"operator,omitempty"`
 	Recording string          `json:"recording,omitempty"`
+	Clip      string          `json:"clip,omitempty"`
 	Segment   *uint32         `json:"segment,omitempty" doc:"The number in the recording of the first segment that it lost, from 0."`
 	Lost      uint32          `json:"lost_segments,omitempty"`
 }

@@ -122,7 +122,10 @@ func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
 		if event.Recording = n.Subject; n.Lost > 0 {
 			event.Segment, event.Lost = &n.Times, n.Lost
 		}
-		event.ID = fmt.Sprintf("%s/%s/%d", kind.name, n.Subject, n.Times) // No restore uses a recording's ID again.
+		if recording.IsClip(n.Subject) {
+			event.Type, event.Recording, event.Clip = "clip.ready", "", n.Subject
+		}
+		event.ID = fmt.Sprintf("%s/%s/%d", event.Type, n.Subject, n.Times) // No restore uses a recording's ID again.
 		return event
 	case playlist.Convicted:
 		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.

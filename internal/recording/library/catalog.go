@@ -3,8 +3,6 @@ package library
 import (
 	"context"
 	"errors"
-	"iter"
-	"math"
 	"slices"
 	"time"
 
@@ -14,7 +12,7 @@ import (
 // deletePoll is how often a deletion that takes long looks whether it can answer.
 const deletePoll = 200 * time.Millisecond
 
-// A Summary describes a recording to its owner.
+// A Summary describes a recording or a clip to its owner.
 type Summary struct {
 	ID           string    `json:"id"`
 	Channel      string    `json:"channel"`
@@ -23,7 +21,7 @@ type Summary struct {
 	StartedAt    time.Time `json:"started_at"`
 	EndedAt      time.Time `json:"ended_at,omitzero" required:"false" doc:"Absent while it is live."`
 	Seconds      float64   `json:"duration_seconds" doc:"The length of its playlist, with its gaps."`
-	Bytes        uint64    `json:"bytes" doc:"The size of its segments and proofs."`
+	Bytes        uint64    `json:"bytes" doc:"The size of its segments and proofs, and of a clip's MP4."`
 	Renditions   []string  `json:"renditions"`
 	Segments     uint32    `json:"segments" doc:"With its gaps."`
 	Gaps         uint32    `json:"gaps" doc:"The segments that have nothing to play."`
@@ -54,63 +52,69 @@ type ListRequest struct {
 	Channel recording.Channel `json:"channel"`
 	After   string            `json:"after"`
 	Limit   int               `json:"limit"`
+	// Clips asks for those in place of recordings.
+	Clips bool `json:"clips"`
 }
 
-func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary, err error) {
-	_, below, ok := recording.ParseID(r.After)
-	if !ok {
-		below = math.MaxUint32
+func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary, _ error) {
+	refs, err := l.refsOf(ctx, r.Channel, r.Clips)
+	if _, after, ok := recording.ParseID(r.After); ok {
+		refs = slices.DeleteFunc(refs, func(ref recording.Ref) bool { return ref.Number >= after })
 	}
-	for head, err := range l.headsBelow(ctx, r.Channel, below, min(r.Limit, readsAtOnce)) {
+	for err == nil && len(refs) > 0 && len(summaries) < r.Limit {
+		count := min(r.Limit-len(summaries), len(refs))
+		err = l.eachHead(ctx, refs[:count], func(head *recording.Head) error {
+			if isVisible(head) {
+				summaries = append(summaries, summarize(head))
+			}
+			return nil
+		})
+		refs = refs[count:]
+	}
+	return summaries, err
+}
+
+// refsOf returns a channel's recordings or its clips, with their tombstones, newest first.
+func (l *Library) refsOf(ctx context.Context, channel recording.Channel, clips bool) (refs []recording.Ref, _ error) {
+	list := l.store.Recordings
+	if clips {
+		list = l.store.Clips
+	}
+	for ref, err := range list(ctx, channel) {
 		if err != nil {
 			return nil, err
 		}
-		if !head.Deleted {
-			summaries = append(summaries, summarize(head))
-		}
-		if len(summaries) == r.Limit {
-			break
-		}
+		refs = append(refs, ref)
 	}
-	return summaries, nil
+	return refs, nil
 }
 
-// allHeads returns those of a channel's recordings and tombstones, newest first.
-func (l *Library) allHeads(ctx context.Context, channel recording.Channel) iter.Seq2[*recording.Head, error] {
-	return l.headsBelow(ctx, channel, math.MaxUint32, readsAtOnce)
+// eachHead visits them in order, and reads several at once.
+func (l *Library) eachHead(ctx context.Context, refs []recording.Ref, visit func(*recording.Head) error) error {
+	for batch := range slices.Chunk(refs, readsAtOnce) {
+		heads, err := l.readHeads(ctx, batch)
+		for i := 0; err == nil && i < len(heads); i++ {
+			err = visit(heads[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// headsBelow is allHeads for the recordings with a lower number. It reads a batch of them at a time.
-func (l *Library) headsBelow(ctx context.Context, channel recording.Channel, below uint32, batch int) iter.Seq2[*recording.Head, error] {
-	return func(yield func(*recording.Head, error) bool) {
-		var refs []recording.Ref
-		flush := func() (more bool) {
-			heads, err := l.readHeads(ctx, refs)
-			if refs = nil; err != nil {
-				yield(nil, err)
-				return false
-			}
-			for _, head := range heads {
-				if !yield(head, nil) {
-					return false
-				}
-			}
-			return true
+// everyHead visits a channel's recordings and then its clips. newest is set for the first of each.
+func (l *Library) everyHead(ctx context.Context, channel recording.Channel, visit func(head *recording.Head, newest bool) error) error {
+	for _, clips := range []bool{false, true} {
+		refs, err := l.refsOf(ctx, channel, clips)
+		if err == nil {
+			err = l.eachHead(ctx, refs, func(head *recording.Head) error { return visit(head, head.Ref == refs[0]) })
 		}
-		for ref, err := range l.store.Recordings(ctx, channel) {
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			if ref.Number < below {
-				refs = append(refs, ref)
-			}
-			if len(refs) >= batch && !flush() {
-				return
-			}
+		if err != nil {
+			return err
 		}
-		flush()
 	}
+	return nil
 }
 
 // readHeads leaves out any recording that has been forgotten since it was listed.

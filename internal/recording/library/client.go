@@ -19,7 +19,9 @@ const (
 	// Any recorder can read the store, but only a channel's owner has its newest segments. So the owner is asked first,
 	// and the next when that one has failed or has had hedgeAfter. One that has failed is asked again after retryAfter.
 	hedgeAfter, retryAfter = 400 * time.Millisecond, 500 * time.Millisecond
-	recordersAsked         = 3
+	// Filling a clip takes seconds, and is not worth doing twice.
+	fillHedgeAfter = 6 * time.Second
+	recordersAsked = 3
 )
 
 // ErrUnavailable reports that no recorder gave an answer before the context ended.
@@ -70,6 +72,15 @@ func (c *Client) Delete(ctx context.Context, r Recording) error {
 	return err
 }
 
+// NewClip returns once the clip is ready.
+func (c *Client) NewClip(ctx context.Context, r ClipRequest) (Summary, error) {
+	plan, err := call(ctx, c, r.Channel.Name, claimClipCall, r, readJSON[clipPlan])
+	if err != nil {
+		return Summary{}, err
+	}
+	return call(ctx, c, r.Channel.Name, fillClipCall, plan, readJSON[Summary])
+}
+
 // Storage sums up an account's recordings.
 func (c *Client) Storage(ctx context.Context, account string) (Storage, error) {
 	return call(ctx, c, account, storageCall, account, readJSON[Storage])
@@ -86,7 +97,11 @@ func call[T any](ctx context.Context, c *Client, channel, name string, in any, r
 		return none, err
 	}
 	body, _ := json.Marshal(in) // No request has a field that can fail.
-	return firstAnswer(ctx, addresses[:min(len(addresses), recordersAsked)], func(ctx context.Context, address string) (T, error) {
+	patience := hedgeAfter
+	if name == fillClipCall {
+		patience = fillHedgeAfter
+	}
+	return firstAnswer(ctx, addresses[:min(len(addresses), recordersAsked)], patience, func(ctx context.Context, address string) (T, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+PathPrefix+name, bytes.NewReader(body))
 		if err != nil {
 			return none, err
@@ -110,37 +125,58 @@ func errorOf(response *http.Response) error {
 		return recording.ErrNotFound
 	case http.StatusConflict:
 		return ErrDamaged
+	case http.StatusUnprocessableEntity:
+		return InvalidClipError(bytes.TrimSpace(text))
 	}
 	return errors.New(string(bytes.TrimSpace(text)))
 }
 
-// firstAnswer returns the first result that every recorder would give.
-func firstAnswer[T any](ctx context.Context, addresses []string, ask func(context.Context, string) (T, error)) (answer T, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// isAnswer tells a result that every recorder would give from one recorder's trouble.
+func isAnswer(err error) bool {
+	return err == nil || errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) || errors.As(err, new(InvalidClipError))
+}
+
+type outcome[T any] struct {
+	value T
+	err   error
+}
+
+// firstAnswer brings in one recorder after another, until one answers. No call of ask outlives it.
+func firstAnswer[T any](ctx context.Context, addresses []string, patience time.Duration, ask func(context.Context, string) (T, error)) (none T, _ error) {
+	ctx, stopAll := context.WithCancel(ctx)
+	defer stopAll()
+	outcomes := make([]outcome[T], len(addresses))
 	var asking sync.WaitGroup
-	var settle sync.Once
-	causes := make([]error, len(addresses))
 	for i, address := range addresses {
-		turn, endTurn := context.WithTimeout(ctx, hedgeAfter)
-		causes[i] = fmt.Errorf("%s is silent", address)
+		headStart, endHeadStart := context.WithTimeout(ctx, patience)
 		asking.Go(func() {
-			defer endTurn()
-			for ctx.Err() == nil {
-				got, failure := ask(ctx, address)
-				if failure == nil || errors.Is(failure, recording.ErrNotFound) || errors.Is(failure, ErrDamaged) {
-					settle.Do(func() { answer, err = got, failure })
-					cancel()
-				} else if ctx.Err() == nil {
-					causes[i] = fmt.Errorf("%s: %w", address, failure)
-					endTurn()
-					pace.Sleep(ctx, retryAfter)
-				}
-			}
+			outcomes[i] = keepAsking(ctx, address, ask, endHeadStart)
+			stopAll()
 		})
-		<-turn.Done()
+		<-headStart.Done()
 	}
 	asking.Wait()
-	settle.Do(func() { err = fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(causes...)) })
-	return answer, err
+	var causes []error
+	for _, o := range outcomes {
+		if isAnswer(o.err) {
+			return o.value, o.err
+		}
+		causes = append(causes, o.err)
+	}
+	return none, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(causes...))
+}
+
+// keepAsking returns one recorder's answer, or its last failure once ctx has ended.
+func keepAsking[T any](ctx context.Context, address string, ask func(context.Context, string) (T, error), onFailure func()) outcome[T] {
+	failure := errors.New("it is silent")
+	for again := ctx.Err() == nil; again; again = pace.Sleep(ctx, retryAfter) {
+		value, err := ask(ctx, address)
+		if isAnswer(err) {
+			return outcome[T]{value, err}
+		}
+		if onFailure(); ctx.Err() == nil {
+			failure = err
+		}
+	}
+	return outcome[T]{err: fmt.Errorf("%s: %w", address, failure)}
 }

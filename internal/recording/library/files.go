@@ -15,6 +15,9 @@ import (
 // A playlist or a manifest shows how far the recording has come, and needs a recent head. An entry never changes.
 const playlistHeadAge, entryHeadAge = 250 * time.Millisecond, 10 * time.Second
 
+// No recorder is waited for that would have to be an hour of entries ahead of this one.
+const farAhead = 1800
+
 // ErrDamaged reports stored bytes that are not those that were listed.
 var ErrDamaged = errors.New("the stored copy of this file is damaged")
 
@@ -24,6 +27,8 @@ type File struct {
 	// Hash is set for a segment or a proof.
 	Hash    *proof.Hash `json:"hash,omitempty"`
 	Gzipped bool        `json:"gzipped"`
+	// Size is that of an MP4, of which Body is a piece.
+	Size int64 `json:"size"`
 	// The rest describes the recording.
 	Private bool `json:"private"`
 	Ready   bool `json:"ready"`
@@ -38,6 +43,8 @@ type FileRequest struct {
 	AtLeast int `json:"at_least"`
 	// Gzip asks for a playlist to be compressed.
 	Gzip bool `json:"gzip"`
+	// Offset is where a piece of an MP4 begins.
+	Offset int64 `json:"offset"`
 }
 
 // A Recording names one. The caller has its channel from the ledger.
@@ -46,32 +53,37 @@ type Recording struct {
 	ID      string            `json:"id"`
 }
 
-func (l *Library) file(ctx context.Context, r FileRequest) (File, error) {
-	maxAge := entryHeadAge
+// file reads a recording's head a few times a second at most, whatever viewers ask for.
+func (l *Library) file(ctx context.Context, r FileRequest) (file File, _ error) {
+	ages := []time.Duration{entryHeadAge, playlistHeadAge}
 	if r.Name == ManifestFile || playlistName.MatchString(r.Name) {
-		maxAge = playlistHeadAge
+		ages = ages[1:]
 	}
-	file, err := l.fileAsOf(ctx, r, maxAge)
-	if errors.Is(err, errBehind) || errors.Is(err, recording.ErrNotFound) {
-		return l.fileAsOf(ctx, r, 0) // The cached head may be from before the entry came, or before it was stored.
+	for _, maxAge := range ages {
+		head, err := l.head(ctx, r.Channel, r.ID, maxAge)
+		if err != nil {
+			return File{}, err
+		}
+		// An old head may be from before the entry came, before it was stored, or before a deletion.
+		if file, err = l.fileOf(ctx, head, r); !errors.Is(err, errBehind) && !errors.Is(err, recording.ErrNotFound) {
+			return file, err
+		}
 	}
-	return file, err
+	return File{}, errBehind
 }
 
 // errNoFile is for a name that no later head will have either.
 var errNoFile = errors.New("the recording has no such file")
 
-func (l *Library) fileAsOf(ctx context.Context, r FileRequest, maxAge time.Duration) (File, error) {
-	head, err := l.head(ctx, r.Channel, r.ID, maxAge)
-	if err != nil {
-		return File{}, err
-	}
+func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileRequest) (_ File, err error) {
 	file := File{Private: head.Private, Ready: head.Manifest.Ready, Entries: int(head.Manifest.Entries)}
 	if file.Entries < r.AtLeast && !file.Ready {
 		return File{}, errBehind
 	}
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
+	} else if r.Name == MP4File && head.Ref.IsClip() {
+		file.Body, file.Size, err = l.store.ReadMP4(ctx, head.Ref, r.Offset, mp4PieceBytes)
 	} else if gapName.MatchString(r.Name) {
 		file.Body = []byte(GapSegment)
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
@@ -95,7 +107,7 @@ func (l *Library) fileAsOf(ctx context.Context, r FileRequest, maxAge time.Durat
 // pageUpTo returns the entries of a page, up to and including the one with this number.
 func (l *Library) pageUpTo(ctx context.Context, head *recording.Head, last int) ([]recording.Entry, error) {
 	if last >= int(head.Manifest.Entries) {
-		if head.Manifest.Ready {
+		if head.Manifest.Ready || last > int(head.Manifest.Entries)+farAhead {
 			return nil, errNoFile
 		}
 		return nil, errBehind
@@ -115,7 +127,7 @@ func (l *Library) signedPage(ctx context.Context, head *recording.Head, index, l
 	return canon.Marshal(new(recording.Public(entries))), err
 }
 
-// blob reads a segment or a proof, and checks it, because caches would keep wrong bytes.
+// blob reads an entry's segment or proof.
 func (l *Library) blob(ctx context.Context, head *recording.Head, entry int, pick func(*recording.Entry) (recording.Blob, bool)) ([]byte, *proof.Hash, error) {
 	entries, err := l.pageUpTo(ctx, head, entry)
 	if err != nil {
@@ -125,21 +137,26 @@ func (l *Library) blob(ctx context.Context, head *recording.Head, entry int, pic
 	if !ok {
 		return nil, nil, errNoFile
 	}
+	data, err := l.readBlob(ctx, head, blob)
+	return data, &blob.Hash, err
+}
+
+// readBlob checks what it reads, because caches would keep wrong bytes.
+func (l *Library) readBlob(ctx context.Context, head *recording.Head, blob recording.Blob) ([]byte, error) {
 	stored, err := l.reader.Open(ctx, head.Ref, blob)
 	if errors.Is(err, recording.ErrNotFound) && blob.Pack == 0 {
-		return nil, nil, errBehind
+		return nil, errBehind
 	} else if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer stored.Close()
 	buffer := bytes.NewBuffer(make([]byte, 0, blob.Bytes+bytes.MinRead)) // One that waits on a recorder's disk has no size yet.
 	if _, err := buffer.ReadFrom(stored); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	data := buffer.Bytes()
-	if proof.Sum(data) != blob.Hash {
-		slog.Error("a stored segment or proof is damaged", "recording", head.Manifest.ID, "entry", entry, "pack", blob.Pack)
-		return nil, nil, ErrDamaged
+	if proof.Sum(buffer.Bytes()) != blob.Hash {
+		slog.Error("a stored segment or proof is damaged", "recording", head.Manifest.ID, "pack", blob.Pack, "offset", blob.Offset)
+		return nil, ErrDamaged
 	}
-	return data, &blob.Hash, nil
+	return buffer.Bytes(), nil
 }

@@ -19,6 +19,7 @@ const PathPrefix = "/library/1/"
 
 const (
 	fileCall, listCall, describeCall, deleteCall, storageCall = "file", "list", "describe", "delete", "storage"
+	claimClipCall, fillClipCall                               = "claim-clip", "fill-clip"
 	// fileHeader has the JSON of a File, whose bytes are the body.
 	fileHeader      = "Tombola-File"
 	maxRequestBytes = 4 << 10
@@ -36,6 +37,8 @@ func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forAdmins.Handle("POST "+PathPrefix+describeCall, serve(l.describe, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+deleteCall, serve(l.delete, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+storageCall, serve(l.storage, sendJSON))
+	forAdmins.Handle("POST "+PathPrefix+claimClipCall, serve(l.claimClip, sendJSON))
+	forAdmins.Handle("POST "+PathPrefix+fillClipCall, serve(l.fillClip, sendJSON))
 	forAdmins.Handle("/", forGateways)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch roleOf(r) {
@@ -75,6 +78,8 @@ func serve[In, Out any](do func(context.Context, In) (Out, error), send func(htt
 			send(w, out)
 		case errors.Is(err, recording.ErrNotFound), errors.Is(err, errNoFile):
 			http.Error(w, err.Error(), http.StatusGone) // A 404 would also come from a recorder that lacks the call.
+		case errors.As(err, new(InvalidClipError)):
+			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		case errors.Is(err, ErrDamaged):
 			http.Error(w, err.Error(), http.StatusConflict)
 		default:

@@ -1,4 +1,4 @@
-// Package library reads recordings. It runs in each recorder, where it makes the files under /vod/, lists and deletes
+// Package library reads recordings. It runs in each recorder, where it makes the files under /vod/, lists, clips and deletes
 // recordings, and applies retention. Gateways and admins call it through a Client, so they need no key to the store.
 package library
 
@@ -10,8 +10,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,9 +28,10 @@ const (
 // errBehind means that another recorder may have entries which this one cannot read yet.
 var errBehind = errors.New("this recorder does not have the recording's newest segments")
 
-// A Ledger says what has become of a channel that has recordings.
+// A Ledger says what has become of a channel that has recordings, and takes events.
 type Ledger interface {
 	GetRetention(context.Context, *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error)
+	AnnounceRecording(context.Context, *pb.AnnounceRecordingRequest) (*pb.AnnounceRecordingResponse, error)
 }
 
 // A Library is safe for concurrent use.
@@ -37,6 +40,10 @@ type Library struct {
 	// reader also has the segments that this recorder has yet to store.
 	reader recording.Reader
 	ledger Ledger
+	// The recorder signs clips for the network.
+	network  proof.Key
+	recorder *identity.Identity
+	clipping *semaphore.Weighted
 
 	heads     *lru.Cache[recording.Ref, cachedHead]
 	pages     *lru.Cache[pageKey, []recording.Entry]
@@ -56,8 +63,8 @@ type pageKey struct {
 }
 
 // New returns a recorder's library.
-func New(store *recording.Store, reader recording.Reader, ledger Ledger) *Library {
-	l := &Library{store: store, reader: reader, ledger: ledger}
+func New(store *recording.Store, reader recording.Reader, ledger Ledger, network proof.Key, recorder *identity.Identity) *Library {
+	l := &Library{store: store, reader: reader, ledger: ledger, network: network, recorder: recorder, clipping: semaphore.NewWeighted(clipsAtOnce)}
 	l.heads, _ = lru.New[recording.Ref, cachedHead](cachedHeads) // Only a size of 0 is refused.
 	l.pages, _ = lru.New[pageKey, []recording.Entry](cachedPages)
 	l.pageTexts, _ = lru.New[pageTextKey, []byte](cachedPageTexts)
@@ -72,7 +79,7 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 	}
 	ref := recording.Ref{Channel: channel, Number: number}
 	head, ok := l.heads.Get(ref)
-	if !ok || time.Since(head.read) >= maxAge {
+	if !ok || time.Since(head.read) >= maxAge || isUnfinishedClip(head.Head) {
 		head.read = time.Now()
 		var err error
 		if head.Head, err = l.reader.Head(ctx, ref); err != nil {
@@ -88,11 +95,15 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 
 func (l *Library) head(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
 	head, err := l.headOrTombstone(ctx, channel, id, maxAge)
-	if err == nil && head.Deleted {
+	if err == nil && !isVisible(head) {
 		return nil, recording.ErrNotFound
 	}
 	return head, err
 }
+
+func isVisible(head *recording.Head) bool { return !head.Deleted && !isUnfinishedClip(head) }
+
+func isUnfinishedClip(head *recording.Head) bool { return head.Ref.IsClip() && !head.Closed() }
 
 // readPage returns the entries that a head counts in one of its pages.
 func (l *Library) readPage(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {

@@ -41,6 +41,10 @@ func (l *ledger) GetRetention(_ context.Context, r *pb.GetRetentionRequest) (*pb
 	return answer, nil
 }
 
+func (*ledger) AnnounceRecording(context.Context, *pb.AnnounceRecordingRequest) (*pb.AnnounceRecordingResponse, error) {
+	return nil, nil
+}
+
 type world struct {
 	*testing.T
 	store   *recording.Store
@@ -51,7 +55,7 @@ type world struct {
 
 func newWorld(t *testing.T) world {
 	w := world{T: t, store: recordingtest.NewStore(t), ledger: &ledger{states: map[recording.Channel]pb.GetRetentionResponse_State{news: pb.GetRetentionResponse_STATE_CURRENT}}}
-	w.library = library.New(w.store, w.store, w.ledger)
+	w.library = recordingtest.NewLibrary(w.store, w.store, w.ledger)
 	w.admin = recordingtest.Serve(t, recordingtest.Handler(w.library, proof.RoleAdmin))
 	return w
 }
@@ -177,7 +181,7 @@ func (spooling) Open(context.Context, recording.Ref, recording.Blob) (io.ReadClo
 func TestASegmentThatWaitsOnARecordersDiskIsServed(t *testing.T) {
 	w := newWorld(t)
 	writer := recordingtest.Begin(t, w.store, news, 1).Write("s")
-	w.admin = recordingtest.Serve(t, recordingtest.Handler(library.New(w.store, spooling{w.store, writer.WithSpooledEntry()}, nil), proof.RoleAdmin))
+	w.admin = recordingtest.Serve(t, recordingtest.Handler(recordingtest.NewLibrary(w.store, spooling{w.store, writer.WithSpooledEntry()}, nil), proof.RoleAdmin))
 	data, err := w.read(writer.Name(), "720p/1.ts")
 	require.NoError(t, err)
 	require.Equal(t, recordingtest.Segment("720p", 1), data)

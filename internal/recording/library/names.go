@@ -13,6 +13,8 @@ import (
 const (
 	IndexFile    = "index.m3u8"
 	ManifestFile = "manifest"
+	// Only a clip has an MP4File.
+	MP4File = "clip.mp4"
 )
 
 // PageFile has the page's length in its name, so that an earlier manifest of a live recording still finds its last page.

@@ -56,27 +56,27 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 	if err != nil {
 		return err
 	}
-	// The ledger's date decides, so that one machine's wrong clock deletes nothing.
-	now, channelDeleted := time.UnixMilli(retention.NowUnixMs), retention.State == pb.GetRetentionResponse_STATE_DELETED
-	newest := true
-	for head, err := range l.allHeads(ctx, channel) {
-		if err != nil {
+	return l.everyHead(ctx, channel, func(head *recording.Head, newest bool) error {
+		if err := l.applyRetention(ctx, retention, head, newest); !errors.Is(err, recording.ErrNotFound) {
 			return err
 		}
-		age := now.Sub(time.UnixMilli(int64(head.Written))) // Its own dates are by the broadcaster's clock.
-		expired := retention.Days > 0 && age > time.Duration(retention.Days)*day
-		switch {
-		case head.Deleted && age > day && (!newest || channelDeleted):
-			err = l.store.Forget(ctx, head.Ref)
-		case head.Deleted: // Its deletion may have been interrupted.
-			err = l.store.Delete(ctx, head.Ref)
-		case head.Manifest.Ready && (expired || channelDeleted):
-			slog.Info("deleting a recording", "recording", head.Manifest.ID, "retention_days", retention.Days, "channel_deleted", channelDeleted)
-			err = l.store.Delete(ctx, head.Ref)
-		}
-		if newest = false; err != nil && !errors.Is(err, recording.ErrNotFound) {
-			return err
-		}
+		return nil
+	})
+}
+
+// applyRetention takes both dates from the ledger, so that no recorder's or broadcaster's wrong clock deletes anything.
+func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetentionResponse, head *recording.Head, newest bool) error {
+	age := time.Duration(retention.NowUnixMs-int64(head.Written)) * time.Millisecond
+	channelDeleted := retention.State == pb.GetRetentionResponse_STATE_DELETED
+	expired := retention.Days > 0 && age > time.Duration(retention.Days)*day && !head.Ref.IsClip()
+	switch {
+	case head.Deleted && age > day && (!newest || channelDeleted):
+		return l.store.Forget(ctx, head.Ref)
+	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.
+		return l.store.Delete(ctx, head.Ref)
+	case head.Manifest.Ready && (expired || channelDeleted):
+		slog.Info("deleting a recording", "recording", head.Manifest.ID, "retention_days", retention.Days, "channel_deleted", channelDeleted)
+		return l.store.Delete(ctx, head.Ref)
 	}
 	return nil
 }

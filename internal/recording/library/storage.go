@@ -17,12 +17,13 @@ const (
 	countTimeout = time.Hour
 )
 
-// Storage sums up the recordings of an account's channels.
+// Storage sums up the recordings and clips of an account's channels.
 type Storage struct {
 	Account    string    `json:"account"`
 	Recordings int       `json:"recordings"`
+	Clips      int       `json:"clips"`
 	Seconds    float64   `json:"duration_seconds"`
-	Bytes      uint64    `json:"bytes" doc:"The size of their segments and proofs."`
+	Bytes      uint64    `json:"bytes" doc:"The size of their segments, proofs and MP4s."`
 	CountedAt  time.Time `json:"counted_at" doc:"An account that takes over a second to count gets the last count, while the next is made."`
 }
 
@@ -83,15 +84,20 @@ func (l *Library) countChannel(ctx context.Context, channel recording.Channel, t
 	if err != nil || retention.State != pb.GetRetentionResponse_STATE_CURRENT {
 		return err
 	}
-	for head, err := range l.allHeads(ctx, channel) {
-		if err != nil {
-			return err
+	return l.everyHead(ctx, channel, func(head *recording.Head, _ bool) error {
+		if isVisible(head) {
+			total.add(head)
 		}
-		if !head.Deleted {
-			total.Recordings++
-			total.Bytes += head.Bytes
-			total.Seconds += float64(head.DurationMs) / 1000
-		}
+		return nil
+	})
+}
+
+func (s *Storage) add(head *recording.Head) {
+	if head.Ref.IsClip() {
+		s.Clips++
+	} else {
+		s.Recordings++
 	}
-	return nil
+	s.Bytes += head.Bytes
+	s.Seconds += float64(head.DurationMs) / 1000
 }

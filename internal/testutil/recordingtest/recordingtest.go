@@ -46,13 +46,16 @@ func NewStore(t testing.TB) *recording.Store {
 // A Writer adds packs to one recording, which starts at prooftest.Time.
 type Writer struct {
 	recording.Tip
+	// Content gives the bytes of each segment. It is Segment, unless a test needs video.
+	Content func(rendition string, entry int) []byte
+
 	t     testing.TB
 	store *recording.Store
 }
 
 // Begin returns the writer of a channel's recording with this number.
 func Begin(t testing.TB, store *recording.Store, channel recording.Channel, number uint32) *Writer {
-	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), t, store}
+	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), Segment, t, store}
 }
 
 // Name is what a client asks for.
@@ -105,7 +108,7 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 		if letter == 'p' && rung.Name == "240p" {
 			break
 		}
-		data := Segment(rung.Name, number)
+		data := w.Content(rung.Name, number)
 		outputs, blobs[proof.Sum(data)] = append(outputs, data), data
 		e.Listing.Renditions = append(e.Listing.Renditions, playlist.Rendition{
 			Name: rung.Name, Hash: proof.Sum(data), Bytes: uint32(len(data)), Width: 2 * rung.Height, Height: rung.Height, Codecs: "avc1.64001f",
@@ -114,6 +117,11 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
 	e.Listing.Proof, blobs[proof.Sum(signed)] = proof.Sum(signed), signed
 	return e, blobs
+}
+
+// NewLibrary returns one that signs as the writers do.
+func NewLibrary(store *recording.Store, reader recording.Reader, ledger library.Ledger) *library.Library {
+	return library.New(store, reader, ledger, Network, recorder)
 }
 
 // Handler serves a library to a caller with this role.

@@ -1,0 +1,66 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+
+	"gocloud.dev/gcerrors"
+)
+
+// A clip is a recording whose packs hold copies of another's segments, so it outlives that one. An MP4 of it lies beside them.
+
+// FirstClip is the number of a channel's first. No recording's is that high.
+const FirstClip = 1 << 31
+
+// IsClip reports whether the number is a clip's.
+func (r Ref) IsClip() bool { return r.Number >= FirstClip }
+
+// IsClip reports whether an ID is a clip's.
+func IsClip(id string) bool {
+	_, number, _ := ParseID(id)
+	return Ref{Number: number}.IsClip()
+}
+
+// parentPrefix begins the keys of all of the channel's recordings, or of all its clips.
+func (r Ref) parentPrefix() string {
+	if r.IsClip() {
+		return r.Channel.Prefix() + "clips/"
+	}
+	return r.Channel.Prefix()
+}
+
+// Clips lists a channel's, newest first.
+func (s *Store) Clips(ctx context.Context, channel Channel) iter.Seq2[Ref, error] {
+	return s.refsUnder(ctx, channel, Ref{channel, FirstClip}.parentPrefix())
+}
+
+func (r Ref) mp4Key() string { return r.prefix() + "video.mp4" }
+
+// WriteMP4 stores a clip's, unless another recorder has, and returns its size.
+func (s *Store) WriteMP4(ctx context.Context, clip Ref, parts [][]byte) (size uint64, _ error) {
+	for _, part := range parts {
+		size += uint64(len(part))
+	}
+	if err := s.Create(ctx, clip.mp4Key(), parts); !errors.Is(err, ErrExists) {
+		return size, err
+	}
+	return size, nil
+}
+
+// CountBytes adds a file that lies beside the packs to the head's total.
+func (d *Draft) CountBytes(size uint64) { d.head.Bytes += size }
+
+// ReadMP4 returns up to length bytes of a clip's, and the size of the whole.
+func (s *Store) ReadMP4(ctx context.Context, clip Ref, offset, length int64) (data []byte, size int64, _ error) {
+	r, err := s.Bucket.NewRangeReader(ctx, clip.mp4Key(), offset, length, nil)
+	if gcerrors.Code(err) == gcerrors.NotFound && s.folderIsThere() == nil {
+		return nil, 0, ErrNotFound
+	} else if err != nil {
+		return nil, 0, err
+	}
+	defer r.Close()
+	data, err = io.ReadAll(r)
+	return data, r.Size(), err
+}

@@ -1,0 +1,69 @@
+package library
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/media/mp4"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// An MP4 is made in memory, and read in pieces.
+	maxMP4Bytes, mp4PieceBytes = 128 << 20, 1 << 20
+	mp4SegmentsAtOnce          = 16
+)
+
+// mp4Choices picks the highest rendition that fits. The source, which may not begin with a keyframe, and the sound come last.
+func mp4Choices(ladder []proof.Profile, entries []recording.Entry) ([]string, error) {
+	for _, rung := range slices.Concat(proof.Transcoded(ladder), ladder) {
+		choices, size := choicesFor(ladder, rung.Name), 0
+		for _, e := range entries {
+			if r := choose(e.Listing, choices); r != nil {
+				size += int(r.Bytes)
+			}
+		}
+		if size <= maxMP4Bytes && (rung.Name != proof.AudioRendition || len(ladder) == 1) {
+			return choices, nil
+		}
+	}
+	return nil, invalidClip("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
+}
+
+func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry) ([][]byte, error) {
+	choices, err := mp4Choices(source.Ladder, entries)
+	if err != nil {
+		return nil, err
+	}
+	var file mp4.File
+	var afterGap bool
+	var ms uint32
+	for batch := range slices.Chunk(entries, mp4SegmentsAtOnce) {
+		segments, err := readAll(ctx, len(batch), func(ctx context.Context, i int) ([]byte, error) {
+			listed := choose(batch[i].Listing, choices)
+			if listed == nil {
+				return nil, nil
+			}
+			blob, _ := batch[i].Rendition(listed.Name)
+			return l.readBlob(ctx, source, blob)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for i, segment := range segments {
+			if segment != nil {
+				err = file.Add(segment, afterGap || batch[i].Discontinuity)
+			}
+			if err != nil {
+				return nil, invalidClip("the clip cannot go on past its second %d: %v", ms/1000, err)
+			}
+			afterGap, ms = segment == nil, ms+batch[i].DurationMs
+		}
+	}
+	parts, err := file.Finish()
+	if err != nil {
+		return nil, invalidClip("no MP4 can be made of the clip: %v", err)
+	}
+	return parts, nil
+}

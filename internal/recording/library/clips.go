@@ -1,0 +1,145 @@
+package library
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A clip is made in two calls, each of which may reach several recorders. The first claims an ID. The second fills it, and is
+// safe to repeat. Nobody sees a clip until it is ready, and a sweep removes any that was never filled.
+
+const clipsAtOnce, clipPackBytes = 2, 16 << 20
+
+// A clipPlan says which entries of a recording go into which clip.
+type clipPlan struct {
+	Source Recording `json:"source"`
+	ID     string    `json:"id"`
+	First  int       `json:"first"`
+	Last   int       `json:"last"`
+}
+
+func (l *Library) claimClip(ctx context.Context, r ClipRequest) (plan clipPlan, _ error) {
+	source, err := l.head(ctx, r.Channel, r.ID, 0)
+	if err != nil {
+		return plan, err
+	}
+	if int(source.Manifest.Entries) < r.AtLeast {
+		return plan, errBehind
+	}
+	if plan.First, plan.Last, err = l.clipEntries(ctx, source, r); err != nil {
+		return plan, err
+	}
+	retention, err := l.retentionOf(ctx, r.Channel)
+	if err != nil {
+		return plan, err
+	}
+	ref := recording.Ref{Channel: r.Channel, Number: recording.FirstClip}
+	for newest, err := range l.store.Clips(ctx, r.Channel) {
+		if err != nil {
+			return plan, err
+		}
+		ref.Number = newest.Number + 1
+		break
+	}
+	for ; ; ref.Number++ {
+		draft := recording.Begin(ref, source.Private).Draft()
+		draft.AddRungs(source.Ladder)
+		draft.NoteDate(uint64(retention.NowUnixMs))
+		pack := draft.Sign(l.network, l.recorder, false)
+		if err := l.store.Write(ctx, pack); !errors.Is(err, recording.ErrExists) {
+			plan.Source, plan.ID = r.Recording, pack.Manifest.ID
+			return plan, err
+		}
+	}
+}
+
+func (l *Library) fillClip(ctx context.Context, plan clipPlan) (Summary, error) {
+	if err := l.clipping.Acquire(ctx, 1); err != nil {
+		return Summary{}, err
+	}
+	defer l.clipping.Release(1)
+	_, number, _ := recording.ParseID(plan.ID)
+	clip, err := l.store.Tip(ctx, recording.Ref{Channel: plan.Source.Channel, Number: number})
+	if err == nil && !clip.Closed() {
+		clip, err = l.copyToClip(ctx, clip, plan)
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	if clip.Deleted {
+		return Summary{}, recording.ErrNotFound
+	}
+	_, err = l.ledger.AnnounceRecording(ctx, &pb.AnnounceRecordingRequest{Id: plan.ID})
+	return summarize(clip.Head), err
+}
+
+// copyToClip writes the MP4 and then the packs that the clip lacks. The last makes it ready.
+func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipPlan) (recording.Tip, error) {
+	source, err := l.head(ctx, plan.Source.Channel, plan.Source.ID, 0)
+	if err != nil {
+		return clip, err
+	}
+	var entries []recording.Entry
+	for n := plan.First; n <= plan.Last; n++ {
+		page, err := l.pageUpTo(ctx, source, n)
+		if err != nil {
+			return clip, err
+		}
+		entries = append(entries, page[len(page)-1])
+	}
+	mp4, err := l.makeMP4(ctx, source, entries)
+	if err != nil {
+		return clip, err
+	}
+	mp4Bytes, err := l.store.WriteMP4(ctx, clip.Ref, mp4)
+	if err != nil {
+		return clip, err
+	}
+	for rest := entries[clip.Manifest.Entries:]; len(rest) > 0; rest = entries[clip.Manifest.Entries:] {
+		count, blobs, err := l.readPackful(ctx, source, rest)
+		if err != nil {
+			return clip, err
+		}
+		draft := clip.Draft()
+		for _, e := range rest[:count] {
+			draft.Add(e, 0, blobs)
+		}
+		ready := count == len(rest)
+		if ready {
+			draft.CountBytes(mp4Bytes)
+		}
+		pack := draft.Sign(l.network, l.recorder, ready)
+		if err := l.store.Write(ctx, pack); err != nil {
+			return clip, err
+		}
+		clip = pack.Tip
+	}
+	return clip, nil
+}
+
+// readPackful reads the proofs and the renditions of as many entries as fill a pack.
+func (l *Library) readPackful(ctx context.Context, source *recording.Head, entries []recording.Entry) (count int, _ map[proof.Hash][]byte, _ error) {
+	var wanted []recording.Blob
+	for size := 0; count < len(entries) && size < clipPackBytes; count++ {
+		e := &entries[count]
+		if blob, ok := e.Proof(); ok {
+			wanted = append(wanted, blob)
+		}
+		for _, r := range e.Listing.Renditions {
+			if blob, _ := e.Rendition(r.Name); !slices.Contains(wanted, blob) {
+				wanted, size = append(wanted, blob), size+int(r.Bytes)
+			}
+		}
+	}
+	read, err := readAll(ctx, len(wanted), func(ctx context.Context, i int) ([]byte, error) { return l.readBlob(ctx, source, wanted[i]) })
+	blobs := map[proof.Hash][]byte{}
+	for i, blob := range wanted {
+		blobs[blob.Hash] = read[i]
+	}
+	return count, blobs, err
+}
