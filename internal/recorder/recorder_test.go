@@ -176,6 +176,26 @@ func TestWhatTheSpoolLosesIsFetchedAgainWhileGatewaysHaveIt(t *testing.T) {
 	})
 }
 
+func TestWithNoDiskMemoryHoldsWhatItCanAndTheRestIsAGap(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		n := w.nodes[0]
+		n.wipe()
+		require.NoError(t, os.WriteFile(n.spool, nil, 0o600))
+		w.store.set(storeFault{down: true})
+		w.during(7*time.Minute, func() {
+			time.Sleep(6 * time.Minute)
+			require.Contains(t, n.Describe().DiskFailure, "not a directory")
+			w.store.set(storeFault{})
+		})
+		time.Sleep(75 * time.Second)
+		lost, unseen := w.audit("a")
+		require.Empty(t, unseen)
+		require.InDelta(t, 115, uint64(lost[0]), 10)
+		require.Less(t, lost[len(lost)-1], proof.Position(180))
+		require.Empty(t, n.Describe().DiskFailure)
+	})
+}
+
 func TestALoneRecorderLosesNothingByARestart(t *testing.T) {
 	inWorld(t, 1, func(_ *testing.T, w *world) {
 		w.during(2*time.Minute, func() {

@@ -53,6 +53,8 @@ const (
 	window    = 13_500
 	keptMs    = 2*window + 2500
 	segmentMs = 2000
+	// memoryBytes lets a recorder hold about a hundred segments.
+	memoryBytes = 12_000
 )
 
 var ladder = []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height: 360}}
@@ -269,7 +271,7 @@ func (n *node) start() {
 	r := &run{w: n.w, alive: ctx, stop: func() { cancel(); tasks.Wait() }}
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
-		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Spool: n.spool, MemoryBytes: 1 << 20,
+		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Spool: n.spool, MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)
 	follower := &recorder.Follower{Recorder: r.Recorder, StoreID: "the store", Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}

@@ -1,0 +1,24 @@
+package recorder
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestAPackEndsWhenItIsFullAndARecordingAfterADay(t *testing.T) {
+	var queue []*segment
+	for position := range proof.Position(10) {
+		entry := playlist.Entry{Position: position, DurationMs: 2000, Listing: playlist.Listing{Renditions: []playlist.Rendition{{Bytes: maxPackBytes / 4}}}}
+		queue = append(queue, &segment{listed: listed{entry: entry, firstExpected: position}, place: onDisk})
+	}
+	full := planPack(new(recording.Head), queue, &view{clock: 1}, maxPackBytes)
+	require.Equal(t, []any{4, false}, []any{len(full.steps), full.ends})
+	old := &recording.Head{Totals: recording.Totals{DurationMs: uint64(longestRecording.Milliseconds()) - 3000}}
+	last := planPack(old, queue, &view{clock: 1}, maxPackBytes)
+	require.Equal(t, []any{2, true}, []any{len(last.steps), last.ends})
+}
