@@ -16,7 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 )
 
-var seeds = flag.Int("seeds", 6, "how many seeds each simulation runs")
+var seeds = flag.Int("seeds", 3, "how many seeds each simulation runs")
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))

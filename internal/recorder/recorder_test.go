@@ -47,7 +47,10 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 				}
 			}
 		})
-		require.Less(t, w.store.reads, 3*41+5, "recorders only sweep the store, twice a minute each")
+		w.store.mu.Lock()
+		reads := w.store.reads
+		w.store.mu.Unlock()
+		require.Less(t, reads, 3*41+5, "recorders only sweep the store, twice a minute each")
 		w.requireWhole("a")
 		require.Equal(t, 3*(600-600/17), w.fetches)
 		require.Zero(t, w.leaderEntries, "the ledger's leader hears of no channel")
