@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -17,7 +18,7 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 	if err != nil {
 		return nil, err
 	}
-	reply := &pb.FollowResponse{Leading: s.node.Status(moneyGroup).Leading, Clock: uint64(s.playlists.MeanClock())}
+	reply := &pb.FollowResponse{Leading: s.node.Status(moneyGroup).Leading, Clock: uint64(s.playlists.MeanClock()), Silent: roster.Silent(s.roster.Recorders())}
 	if r.WantsFeed {
 		reply.Feed, err = s.roster.Feed(recorder, s.machine, s.playlists)
 	}

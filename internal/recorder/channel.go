@@ -139,7 +139,12 @@ func (c *channel) progress() *v1.Progress {
 	if i := slices.IndexFunc(c.queue, func(seg *segment) bool { return seg.place != nowhere }); i >= 0 {
 		p.Held = c.queue[i].cursor().Proto()
 	}
-	p.OnDisk = slices.ContainsFunc(c.queue, func(seg *segment) bool { return seg.place == onDisk })
+	for _, seg := range slices.Backward(c.queue) {
+		if seg.place == onDisk {
+			p.OnDiskUntil = seg.cursor().Next().Proto()
+			break
+		}
+	}
 	return p
 }
 

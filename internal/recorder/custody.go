@@ -40,11 +40,12 @@ func (r *Recorder) takeCustody(seg *segment) {
 }
 
 // fetchAgain begins a new custody of a segment that the spool has lost. Gateways may still have it, if the ledger has been down.
-func (r *Recorder) fetchAgain(old *segment) {
+func (r *Recorder) fetchAgain(old *segment, cause error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.channels[old.channel]
 	if i, queued := c.find(old.cursor()); queued && r.life.Err() == nil {
+		slog.Warn("a segment in the spool cannot be read", "channel", old.channel.Name, "position", old.entry.Position, "error", cause)
 		old.release()
 		c.queue[i] = &segment{listed: old.listed, since: old.since, overdue: time.Now().Add(overdueAfter)}
 		r.takeCustody(c.queue[i])

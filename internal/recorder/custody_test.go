@@ -106,6 +106,21 @@ func (s story) breakOthers() {
 	}
 }
 
+// churnLedger restarts or pauses one ledger node after another, and moves the lead, for that long.
+func (s story) churnLedger(length time.Duration) {
+	for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(4*time.Second + s.upTo(10*time.Second)) {
+		i, back := s.random.IntN(len(s.rosters)), roster.New()
+		s.with(func() {
+			if paused := s.random.IntN(2) == 0; paused {
+				back = s.rosters[i]
+			}
+			s.rosters[i], s.leader = nil, (i+1)%len(s.rosters)
+		})
+		time.Sleep(s.shortOrLong(time.Minute))
+		s.with(func() { s.rosters[i], s.leader = back, s.random.IntN(len(s.rosters)) })
+	}
+}
+
 // together runs faults side by side, each after a delay and with draws of its own.
 func (s story) together(faults ...func(story)) {
 	var all sync.WaitGroup
@@ -165,7 +180,9 @@ func TestNothingIsLostWhileTheStoreIsDownAndOneRecorderFails(t *testing.T) {
 
 func TestNothingIsLostWhileTheStoreIsDownAndRecordersFailInTurn(t *testing.T) {
 	tell(t, func(s story) {
-		s.together(func(s story) { s.breakStore(10 * time.Minute) }, func(s story) {
+		s.together(func(s story) { s.breakStore(10 * time.Minute) }, func(s story) { s.churnLedger(12 * time.Minute) }, func(s story) {
+			time.Sleep(2 * time.Minute)
+			s.nodes[0].wipe()
 			for range 6 {
 				s.breakRecorder(s.nodes[s.random.IntN(len(s.nodes))], true)
 				time.Sleep(5*time.Second + s.upTo(30*time.Second))

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -36,6 +37,13 @@ type Follower struct {
 	mu      sync.Mutex
 	answers map[string]answer
 	everFed bool
+	// others has the other recorders, as last heard by any node.
+	others map[string]heardRecorder
+}
+
+type heardRecorder struct {
+	*v1.Recorder
+	at time.Time
 }
 
 type answer struct {
@@ -46,7 +54,7 @@ type answer struct {
 
 // Run follows until ctx ends. It fails if the recorder's key is refused, or at the start if its store is not that of the others.
 func (f *Follower) Run(ctx context.Context) error {
-	f.answers = map[string]answer{}
+	f.answers, f.others = map[string]answer{}, map[string]heardRecorder{}
 	calls, ctx := errgroup.WithContext(ctx)
 	var known []string
 	for again := true; again; again = pace.Sleep(ctx, roster.CallEvery) {
@@ -86,6 +94,7 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	request := &v1.FollowRequest{Recorder: f.Recorder.Describe()}
 	f.mu.Lock()
 	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store, f.StoreID
+	request.Silent = f.silent()
 	request.WantsFeed = f.source() == node
 	request.HasProgress = request.WantsFeed || !f.answers[node].leading
 	f.mu.Unlock()
@@ -95,23 +104,36 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	reply, err := f.Call(ctx, node, request)
-	if err != nil || reply.Feed == nil {
+	if f.note(reply); err != nil || reply.Feed == nil {
 		return reply, err
 	}
-	f.noteFeed(reply.Feed)
 	f.Fed(reply.Feed)
 	return reply, f.Recorder.Apply(reply.Feed)
 }
 
-func (f *Follower) noteFeed(feed *v1.Feed) {
+// note takes what a reply, which may be nil, says of recorders.
+func (f *Follower) note(reply *v1.FollowResponse) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.everFed = true
-	for _, r := range feed.Recorders {
+	f.everFed = f.everFed || reply.GetFeed() != nil
+	for _, r := range slices.Concat(reply.GetSilent(), reply.GetFeed().GetRecorders()) {
+		heard := time.Now().Add(-time.Duration(r.SilentMs) * time.Millisecond)
 		if r.Name == f.Recorder.Identity.Certificate.Name {
-			f.StoreID = r.StoreId
+			f.StoreID = cmp.Or(f.StoreID, r.StoreId)
+		} else if heard.After(f.others[r.Name].at) {
+			f.others[r.Name] = heardRecorder{r, heard}
 		}
 	}
+}
+
+// silent needs f.mu.
+func (f *Follower) silent() (all []*v1.Recorder) {
+	for _, other := range f.others {
+		all = append(all, &v1.Recorder{
+			Name: other.Name, LinkAddress: other.LinkAddress, StoreIsFolder: other.StoreIsFolder, SilentMs: uint64(time.Since(other.at).Milliseconds()),
+		})
+	}
+	return roster.Silent(all)
 }
 
 // source returns the node to take the feed from: the leader only if no other will do. It needs f.mu.

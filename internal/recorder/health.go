@@ -52,7 +52,7 @@ type failure struct {
 func (f *failure) note(what string, err error) {
 	if f.cause = strings.ToValidUTF8(err.Error(), "?"); time.Since(f.logged) > packInterval {
 		f.logged = time.Now()
-		slog.Warn(what+" fails", "error", err)
+		slog.Warn(what+" fails", "error", f.cause)
 	}
 }
 

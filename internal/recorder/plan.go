@@ -56,7 +56,7 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *
 	switch {
 	case head != nil && !head.Closed():
 		p.private, p.next, p.lastListed, p.durationMs = head.Private, head.Next, head.LastListed, head.DurationMs
-	case len(queue) == 0, v.othersHoldBefore(queue[0].cursor()):
+	case len(queue) == 0, v.othersMayFill(nextOf(head), queue[0].cursor()):
 		return p
 	default:
 		p.begin(head, queue[0])
@@ -65,11 +65,28 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *
 		p.end(v.next, v.recordedSince, v)
 	}
 	for _, seg := range queue {
-		if p.bytes >= maxBytes || !p.add(seg, v) {
+		if p.bytes >= maxBytes || p.mustWaitAt(seg, v) {
 			break
 		}
+		if !p.goesOnWith(seg) {
+			p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
+			break
+		}
+		p.add(seg)
 	}
 	return p
+}
+
+func nextOf(head *recording.Head) (next recording.Cursor) {
+	if head != nil {
+		next = head.Next
+	}
+	return next
+}
+
+// othersMayFill reports whether there is a hole between two cursors, for which another recorder may have segments.
+func (v *view) othersMayFill(from, until recording.Cursor) bool {
+	return from.Before(until) && v.othersHoldBefore(until)
 }
 
 // graceIsOver reports whether a recording can end, if this recorder has no more segments for it.
@@ -78,7 +95,7 @@ func (v *view) graceIsOver(head *recording.Head) bool {
 	if head.Next.RestoreEpoch != v.next.RestoreEpoch {
 		last = v.epochSeen // The clock has gone back, and the ledger's outage is not the broadcaster's.
 	}
-	return v.clock > last.Add(grace) && v.othersHeld == nil
+	return v.clock > last.Add(grace) && !v.othersMayFill(head.Next, v.next)
 }
 
 // begin starts a recording for a segment, after the channel's last one.
@@ -93,36 +110,35 @@ func (p *plan) begin(last *recording.Head, first *segment) {
 	}
 }
 
-// add takes the queue's next segment, and reports whether the plan can go on.
-func (p *plan) add(seg *segment, v *view) bool {
-	at := seg.cursor()
+// mustWaitAt reports whether the plan cannot yet say what becomes of the queue's next segment, or of a hole before it.
+func (p *plan) mustWaitAt(seg *segment, v *view) bool {
 	switch {
 	case seg.place == atGateways:
-		return false
+		return true
 	case seg.epoch != p.next.RestoreEpoch && len(p.steps) > 0:
-		return false // The next pack begins with it, unless it is left from a backup.
-	case seg.place == nowhere && v.othersHoldBefore(at.Next()):
-		return false
-	case at != p.next && v.othersHoldBefore(at):
-		return false
-	case !p.goesOnWith(seg):
-		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
-		return false
+		return true // The next pack begins with it, unless it is left from a backup.
+	case seg.place == nowhere:
+		return v.othersHoldBefore(seg.cursor().Next())
 	}
-	p.loseUntil(at)
-	entry := recording.Entry{Cursor: at, DurationMs: seg.entry.DurationMs, Discontinuity: seg.entry.Discontinuity, Listing: seg.entry.Listing}
+	return v.othersMayFill(p.next, seg.cursor())
+}
+
+func (p *plan) add(seg *segment) {
+	p.loseUntil(seg.cursor())
+	entry := recording.Entry{
+		Cursor: seg.cursor(), DurationMs: cmp.Or(seg.entry.DurationMs, nominalMs), Discontinuity: seg.entry.Discontinuity, Listing: seg.entry.Listing,
+	}
 	switch {
-	case seg.entry.Gap():
-		entry.Gap, entry.DurationMs = proof.GapListed, cmp.Or(entry.DurationMs, nominalMs)
 	case seg.place == nowhere:
 		entry.Gap = proof.GapLost
+	case seg.entry.Gap():
+		entry.Gap = proof.GapListed
 	case seg.place == onDisk:
 		p.bytes, p.spooledBytes = p.bytes+seg.bytes(), p.spooledBytes+seg.bytes()
 	default:
 		p.bytes += seg.bytes()
 	}
 	p.append(step{entry, seg.at, seg, seg.blobs})
-	return true
 }
 
 func (p *plan) append(s step) {

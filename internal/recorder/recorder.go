@@ -114,7 +114,9 @@ func (r *Recorder) Apply(feed *v1.Feed) error {
 			return err
 		}
 		for _, seg := range added {
-			r.takeCustody(seg)
+			if seg.place == atGateways {
+				r.takeCustody(seg)
+			}
 		}
 		if c.owned {
 			for _, seg := range c.queue {

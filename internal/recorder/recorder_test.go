@@ -232,6 +232,34 @@ func TestWhatNoRecorderSawIsAGapAtTheStartTheMiddleOrTheEnd(t *testing.T) {
 	})
 }
 
+func TestABroadcastThatNoRecorderSawIsARecordingOfGaps(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		w.broadcast("seen", 20*time.Second)
+		w.requireWhole("seen")
+		w.nodes[0].kill()
+		w.broadcast("a", 20*time.Second)
+		time.Sleep(10 * time.Minute)
+		w.stopLedger()
+		w.startLedger()
+		w.nodes[0].start()
+		w.requireWhole("seen")
+		lost, _ := w.audit("a")
+		require.Len(t, lost, 10)
+	})
+}
+
+func TestADeadRecorderIsNotWaitedForOnceAllThatItHeldIsStored(t *testing.T) {
+	inWorld(t, 2, func(_ *testing.T, w *world) {
+		w.store.set(storeFault{down: true})
+		w.broadcast("a", time.Minute)
+		w.nodes[0].kill()
+		w.store.set(storeFault{})
+		w.requireWhole("a")
+		w.broadcast("a", 10*time.Second)
+		w.requireWhole("a")
+	})
+}
+
 func TestARecordingSpansARestoreThatUsesPositionsAgain(t *testing.T) {
 	for name, fault := range map[string]storeFault{"in calm": {}, "while the store is down": {down: true}} {
 		t.Run(name, func(t *testing.T) {

@@ -84,31 +84,42 @@ type segment struct {
 
 // segmentsOf returns the entries of a change that are to be recorded. next is the position that the feed had been asked for.
 func segmentsOf(feed *v1.ChannelFeed, change *playlistv1.Change, next recording.Cursor) (segments []*segment) {
-	skipped := func(name string) bool { return len(feed.Renditions) > 0 && !slices.Contains(feed.Renditions, name) }
-	ladder := slices.DeleteFunc(playlist.LadderOf(change.Ladder), func(p proof.Profile) bool { return skipped(p.Name) })
+	entries, where := change.Entries, atGateways
+	if allForgotten := len(entries) == 0 && change.From > max(uint64(next.Position), feed.BroadcastStart); allForgotten {
+		// The broadcast's last position stands in for them, so that they become gaps unless they are stored.
+		entries, where = []*playlistv1.Entry{{Position: change.From - 1, DurationMs: nominalMs, Until: feed.Heard + feed.Lifetime}}, nowhere
+	}
 	// Gateways keep a segment for twice its lifetime, and a little more. About half of that is left for fetching it.
 	patience := min(overdueAfter, time.Duration(feed.Lifetime+nominalMs)*time.Millisecond)
-	for i, m := range change.Entries {
-		seg := &segment{listed: listed{
-			channel: recording.ChannelFromProto(feed.Channel), epoch: next.RestoreEpoch, entry: playlist.EntryOf(m), ladder: ladder,
-			at: playlist.Time(min(m.Until-min(m.Until, feed.Lifetime), feed.Clock)), recordedSince: playlist.Time(feed.RecordedSince),
-			firstExpected: proof.Position(m.Position),
-			// After a restore, broadcasts are numbered from its epoch on.
-			mayPredateRestore: next.RestoreEpoch != 0 && (change.Broadcast < next.RestoreEpoch || m.Position < feed.BroadcastStart),
-		}}
-		if at := uint64(seg.at); feed.EarlierSince <= at && at < feed.EarlierUntil {
-			seg.recordedSince = playlist.Time(feed.EarlierSince)
-		} else if at < feed.RecordedSince {
+	for i, m := range entries {
+		l, recorded := listedOf(feed, change, next.RestoreEpoch, m)
+		if !recorded {
 			continue
 		}
-		seg.entry.Renditions = slices.DeleteFunc(seg.entry.Renditions, func(r playlist.Rendition) bool { return skipped(r.Name) })
-		if missedSome := i == 0 && seg.entry.Position > next.Position; missedSome && !seg.mayPredateRestore {
-			ofBroadcast := m.Position - min(m.Position, feed.BroadcastStart)
-			seg.firstExpected -= proof.Position(min(ofBroadcast, uint64(seg.at-seg.recordedSince)/nominalMs))
+		if feedSkipped := i == 0 && l.entry.Position > next.Position; feedSkipped && !l.mayPredateRestore {
+			sinceBroadcastStart, sinceTurnedOn := m.Position-min(m.Position, feed.BroadcastStart), uint64(l.at-l.recordedSince)/nominalMs
+			l.firstExpected -= proof.Position(min(sinceBroadcastStart, sinceTurnedOn))
 		}
-		seg.since = time.Now().Add(-time.Duration(feed.Clock-uint64(seg.at)) * time.Millisecond)
-		seg.overdue = seg.since.Add(patience)
-		segments = append(segments, seg)
+		since := time.Now().Add(-time.Duration(feed.Clock-uint64(l.at)) * time.Millisecond)
+		segments = append(segments, &segment{listed: l, since: since, overdue: since.Add(patience), place: where, fetchNow: func() {}, release: func() {}})
 	}
 	return segments
+}
+
+// listedOf reads an entry of a change, and reports whether recording was on when it was listed.
+func listedOf(feed *v1.ChannelFeed, change *playlistv1.Change, epoch uint64, m *playlistv1.Entry) (l listed, recorded bool) {
+	at, recordedSince := min(m.Until-min(m.Until, feed.Lifetime), feed.Clock), feed.RecordedSince
+	if feed.EarlierSince <= at && at < feed.EarlierUntil {
+		recordedSince = feed.EarlierSince
+	}
+	l = listed{
+		channel: recording.ChannelFromProto(feed.Channel), epoch: epoch, entry: playlist.EntryOf(m), ladder: playlist.LadderOf(change.Ladder),
+		at: playlist.Time(at), recordedSince: playlist.Time(recordedSince), firstExpected: proof.Position(m.Position),
+		// After a restore, broadcasts are numbered from its epoch on.
+		mayPredateRestore: epoch != 0 && (change.Broadcast < epoch || m.Position < feed.BroadcastStart),
+	}
+	skipped := func(name string) bool { return len(feed.Renditions) > 0 && !slices.Contains(feed.Renditions, name) }
+	l.ladder = slices.DeleteFunc(l.ladder, func(p proof.Profile) bool { return skipped(p.Name) })
+	l.entry.Renditions = slices.DeleteFunc(l.entry.Renditions, func(r playlist.Rendition) bool { return skipped(r.Name) })
+	return l, at >= recordedSince
 }

@@ -40,8 +40,9 @@ type world struct {
 	stopped  playlist.Time
 	epoch    uint64
 	channels map[string]*channel
-	// rosters has nil for a ledger node that is down. The first leads.
+	// rosters has nil for a ledger node that is down.
 	rosters       [3]*roster.Roster
+	leader        int
 	gatewaysDown  bool
 	fetches       int
 	leaderEntries int
@@ -214,6 +215,24 @@ func (w *world) Active() (names []string) {
 	return names
 }
 
+func (c *channel) heard() playlist.Time {
+	if len(c.playlist) == 0 {
+		return 0
+	}
+	return c.playlist[len(c.playlist)-1].Until - window
+}
+
+func (w *world) Heard(within time.Duration) (names []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for name, c := range w.channels {
+		if len(w.kept(c)) == 0 && c.heard().Add(within) > w.clock() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -226,7 +245,7 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	}
 	change.From = uint64(len(c.playlist) - len(change.Entries))
 	encoded, _ := proto.Marshal(change)
-	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart}
+	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart, Heard: c.heard()}
 }
 
 func (w *world) Date() int64 { return time.Now().UnixMilli() }
@@ -324,14 +343,14 @@ func (r *run) reachStore() (err error) {
 }
 
 func (r *run) call(_ context.Context, address string, request *v1.FollowRequest) (*v1.FollowResponse, error) {
-	w, index := r.w, address[0]-'0'
+	w, index := r.w, int(address[0]-'0')
 	if err := r.awake(); err != nil {
 		return nil, err
 	}
 	var node *roster.Roster
-	reply := &v1.FollowResponse{Leading: index == 0}
+	reply := new(v1.FollowResponse)
 	w.with(func() {
-		if node, reply.Clock = w.rosters[index], uint64(w.clock()); reply.Leading {
+		if node, reply.Clock, reply.Leading = w.rosters[index], uint64(w.clock()), index == w.leader; reply.Leading {
 			w.leaderEntries += len(request.Progress)
 		}
 	})
@@ -340,6 +359,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 	}
 	name := r.Identity.Certificate.Name
 	err := node.Hear(name, request)
+	reply.Silent = roster.Silent(node.Recorders())
 	if err == nil && request.WantsFeed {
 		reply.Feed, err = node.Feed(name, w, w)
 	}

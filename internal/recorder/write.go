@@ -3,7 +3,6 @@ package recorder
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -146,8 +145,7 @@ func (r *Recorder) readBack(p *plan) (lost error) {
 		}
 		var err error
 		if _, s.blobs, err = readSpooled(spoolPath(r.Spool, &s.segment.listed), true); isGone(err) {
-			slog.Warn("a segment in the spool cannot be read", "channel", s.segment.channel.Name, "position", s.entry.Position, "error", err)
-			r.fetchAgain(s.segment)
+			r.fetchAgain(s.segment, err)
 			lost = errSpoolLost
 		} else if err != nil {
 			return err

@@ -75,9 +75,10 @@ func (ChannelFeed_Duty) EnumDescriptor() ([]byte, []int) {
 // A Recorder is what one says of itself.
 type Recorder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These two are the node's word. A recorder that has been silent for a few seconds is absent, and is given no channels.
-	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Absent bool   `protobuf:"varint,2,opt,name=absent,proto3" json:"absent,omitempty"`
+	// These three are the node's word. A recorder that has been silent for a few seconds is absent, and is given no channels.
+	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Absent   bool   `protobuf:"varint,2,opt,name=absent,proto3" json:"absent,omitempty"`
+	SilentMs uint64 `protobuf:"varint,13,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
 	// The host:port at which gateways and admins reach it.
 	LinkAddress string `protobuf:"bytes,3,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
 	// Names its store, which must be that of all others.
@@ -142,6 +143,13 @@ func (x *Recorder) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *Recorder) GetSilentMs() uint64 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
 }
 
 func (x *Recorder) GetLinkAddress() string {
@@ -337,8 +345,8 @@ type Progress struct {
 	Stored *Cursor `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"`
 	// The first segment after that which it has, or can still fetch. Absent if there is none.
 	Held *Cursor `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
-	// Some of those are on its disk, and so outlast its process.
-	OnDisk        bool `protobuf:"varint,5,opt,name=on_disk,json=onDisk,proto3" json:"on_disk,omitempty"`
+	// Follows the last of those that are on its disk, and so outlast its process.
+	OnDiskUntil   *Cursor `protobuf:"bytes,6,opt,name=on_disk_until,json=onDiskUntil,proto3" json:"on_disk_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,20 +409,22 @@ func (x *Progress) GetHeld() *Cursor {
 	return nil
 }
 
-func (x *Progress) GetOnDisk() bool {
+func (x *Progress) GetOnDiskUntil() *Cursor {
 	if x != nil {
-		return x.OnDisk
+		return x.OnDiskUntil
 	}
-	return false
+	return nil
 }
 
 type FollowRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Recorder *Recorder              `protobuf:"bytes,1,opt,name=recorder,proto3" json:"recorder,omitempty"`
 	// The money group's leader is not sent the progress, unless no other node can give the feed.
-	HasProgress   bool        `protobuf:"varint,2,opt,name=has_progress,json=hasProgress,proto3" json:"has_progress,omitempty"`
-	Progress      []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
-	WantsFeed     bool        `protobuf:"varint,4,opt,name=wants_feed,json=wantsFeed,proto3" json:"wants_feed,omitempty"`
+	HasProgress bool        `protobuf:"varint,2,opt,name=has_progress,json=hasProgress,proto3" json:"has_progress,omitempty"`
+	Progress    []*Progress `protobuf:"bytes,3,rep,name=progress,proto3" json:"progress,omitempty"`
+	WantsFeed   bool        `protobuf:"varint,4,opt,name=wants_feed,json=wantsFeed,proto3" json:"wants_feed,omitempty"`
+	// The other recorders that no node has heard for a moment. One that has restarted, or led, may not know what they hold.
+	Silent        []*Recorder `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,13 +487,22 @@ func (x *FollowRequest) GetWantsFeed() bool {
 	return false
 }
 
+func (x *FollowRequest) GetSilent() []*Recorder {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
 type FollowResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node leads the money group.
 	Leading bool `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The mean of its playlist groups' clocks, by which a recorder tells a replica that lags.
-	Clock         uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Feed          *Feed  `protobuf:"bytes,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	Clock uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Feed  *Feed  `protobuf:"bytes,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	// The recorders that this node has not heard for a moment.
+	Silent        []*Recorder `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +554,13 @@ func (x *FollowResponse) GetClock() uint64 {
 func (x *FollowResponse) GetFeed() *Feed {
 	if x != nil {
 		return x.Feed
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetSilent() []*Recorder {
+	if x != nil {
+		return x.Silent
 	}
 	return nil
 }
@@ -638,13 +664,15 @@ type ChannelFeed struct {
 	Lifetime uint64 `protobuf:"varint,5,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
 	// The position at which the newest broadcast began.
 	BroadcastStart uint64 `protobuf:"varint,6,opt,name=broadcast_start,json=broadcastStart,proto3" json:"broadcast_start,omitempty"`
+	// When it last opened a position.
+	Heard uint64 `protobuf:"varint,13,opt,name=heard,proto3" json:"heard,omitempty"`
 	// When recording was turned on, or the largest value if it is off, and the last stretch before that in which it was on.
 	RecordedSince uint64 `protobuf:"varint,7,opt,name=recorded_since,json=recordedSince,proto3" json:"recorded_since,omitempty"`
 	EarlierSince  uint64 `protobuf:"varint,11,opt,name=earlier_since,json=earlierSince,proto3" json:"earlier_since,omitempty"`
 	EarlierUntil  uint64 `protobuf:"varint,12,opt,name=earlier_until,json=earlierUntil,proto3" json:"earlier_until,omitempty"`
 	// The renditions to record. None means all.
 	Renditions []string `protobuf:"bytes,8,rep,name=renditions,proto3" json:"renditions,omitempty"`
-	// The furthest stored, and the earliest held, of the other recorders' progress.
+	// The furthest stored of all recorders' progress, and the earliest held of the others'.
 	OthersStored  *Cursor `protobuf:"bytes,9,opt,name=others_stored,json=othersStored,proto3" json:"others_stored,omitempty"`
 	OthersHeld    *Cursor `protobuf:"bytes,10,opt,name=others_held,json=othersHeld,proto3" json:"others_held,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -719,6 +747,13 @@ func (x *ChannelFeed) GetLifetime() uint64 {
 func (x *ChannelFeed) GetBroadcastStart() uint64 {
 	if x != nil {
 		return x.BroadcastStart
+	}
+	return 0
+}
+
+func (x *ChannelFeed) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
 	}
 	return 0
 }
@@ -860,10 +895,11 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xf9\x02\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\x96\x03\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06absent\x18\x02 \x01(\bR\x06absent\x12!\n" +
+	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
+	"\tsilent_ms\x18\r \x01(\x04R\bsilentMs\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\tR\astoreId\x12\x14\n" +
 	"\x05store\x18\f \x01(\tR\x05store\x12&\n" +
@@ -883,37 +919,40 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
-	"creationId\"\xd6\x01\n" +
+	"creationId\"\xf5\x01\n" +
 	"\bProgress\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.tombola.v1.CursorR\x04next\x12*\n" +
 	"\x06stored\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x06stored\x12&\n" +
-	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x12\x17\n" +
-	"\aon_disk\x18\x05 \x01(\bR\x06onDisk\"\xb5\x01\n" +
+	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x126\n" +
+	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\"\xe3\x01\n" +
 	"\rFollowRequest\x120\n" +
 	"\brecorder\x18\x01 \x01(\v2\x14.tombola.v1.RecorderR\brecorder\x12!\n" +
 	"\fhas_progress\x18\x02 \x01(\bR\vhasProgress\x120\n" +
 	"\bprogress\x18\x03 \x03(\v2\x14.tombola.v1.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
-	"wants_feed\x18\x04 \x01(\bR\twantsFeed\"f\n" +
+	"wants_feed\x18\x04 \x01(\bR\twantsFeed\x12,\n" +
+	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\x94\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
-	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\"\x8c\x02\n" +
+	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\x12,\n" +
+	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\x8c\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x122\n" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
 	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\xa0\x04\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\xb6\x04\n" +
 	"\vChannelFeed\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x120\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x1c.tombola.v1.ChannelFeed.DutyR\x04duty\x12\x14\n" +
 	"\x05clock\x18\x03 \x01(\x04R\x05clock\x12\x16\n" +
 	"\x06change\x18\x04 \x01(\fR\x06change\x12\x1a\n" +
 	"\blifetime\x18\x05 \x01(\x04R\blifetime\x12'\n" +
-	"\x0fbroadcast_start\x18\x06 \x01(\x04R\x0ebroadcastStart\x12%\n" +
+	"\x0fbroadcast_start\x18\x06 \x01(\x04R\x0ebroadcastStart\x12\x14\n" +
+	"\x05heard\x18\r \x01(\x04R\x05heard\x12%\n" +
 	"\x0erecorded_since\x18\a \x01(\x04R\rrecordedSince\x12#\n" +
 	"\rearlier_since\x18\v \x01(\x04R\fearlierSince\x12#\n" +
 	"\rearlier_until\x18\f \x01(\x04R\fearlierUntil\x12\x1e\n" +
@@ -971,27 +1010,30 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	2,  // 1: tombola.v1.Progress.next:type_name -> tombola.v1.Cursor
 	2,  // 2: tombola.v1.Progress.stored:type_name -> tombola.v1.Cursor
 	2,  // 3: tombola.v1.Progress.held:type_name -> tombola.v1.Cursor
-	1,  // 4: tombola.v1.FollowRequest.recorder:type_name -> tombola.v1.Recorder
-	4,  // 5: tombola.v1.FollowRequest.progress:type_name -> tombola.v1.Progress
-	7,  // 6: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
-	11, // 7: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
-	12, // 8: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
-	1,  // 9: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
-	8,  // 10: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
-	3,  // 11: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 12: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
-	2,  // 13: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
-	2,  // 14: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
-	1,  // 15: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
-	5,  // 16: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
-	9,  // 17: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
-	6,  // 18: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
-	10, // 19: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
-	18, // [18:20] is the sub-list for method output_type
-	16, // [16:18] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 4: tombola.v1.Progress.on_disk_until:type_name -> tombola.v1.Cursor
+	1,  // 5: tombola.v1.FollowRequest.recorder:type_name -> tombola.v1.Recorder
+	4,  // 6: tombola.v1.FollowRequest.progress:type_name -> tombola.v1.Progress
+	1,  // 7: tombola.v1.FollowRequest.silent:type_name -> tombola.v1.Recorder
+	7,  // 8: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
+	1,  // 9: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
+	11, // 10: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
+	12, // 11: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
+	1,  // 12: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
+	8,  // 13: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
+	3,  // 14: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
+	0,  // 15: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
+	2,  // 16: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
+	2,  // 17: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
+	1,  // 18: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
+	5,  // 19: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
+	9,  // 20: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
+	6,  // 21: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
+	10, // 22: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
+	21, // [21:23] is the sub-list for method output_type
+	19, // [19:21] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_recorder_proto_init() }

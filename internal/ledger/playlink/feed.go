@@ -1,6 +1,8 @@
 package playlink
 
 import (
+	"time"
+
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -12,6 +14,16 @@ func (s *Server) Active() (names []string) {
 	for _, g := range s.groups {
 		g.mu.Lock()
 		names = g.machine.AppendActive(names)
+		g.mu.Unlock()
+	}
+	return names
+}
+
+// Heard returns the other channels that were on air within that time.
+func (s *Server) Heard(within time.Duration) (names []string) {
+	for _, g := range s.groups {
+		g.mu.Lock()
+		names = g.machine.AppendHeard(names, within)
 		g.mu.Unlock()
 	}
 	return names

@@ -1,11 +1,25 @@
 package playlist
 
-import "github.com/tombola-live/tombola/proof"
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/proof"
+)
 
 // AppendActive appends the channels that are on air, or still have entries.
 func (m *Machine) AppendActive(names []string) []string {
 	for _, ch := range m.timerHeap {
 		names = append(names, ch.name)
+	}
+	return names
+}
+
+// AppendHeard appends the channels that are no longer active, and were on air within that time. It looks at every channel.
+func (m *Machine) AppendHeard(names []string, within time.Duration) []string {
+	for _, ch := range m.channels {
+		if ch.place == 0 && ch.hasBroadcast() && ch.heard.Add(within) > m.now {
+			names = append(names, ch.name)
+		}
 	}
 	return names
 }
@@ -19,6 +33,8 @@ type Feed struct {
 	Lifetime Time
 	// BroadcastStart is the first position of the newest broadcast.
 	BroadcastStart proof.Position
+	// Heard is when that last opened one.
+	Heard Time
 }
 
 // Feed is for a follower that has every position before next.
@@ -27,5 +43,5 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	if !ch.hasBroadcast() {
 		return Feed{Now: m.now}
 	}
-	return Feed{m.now, ch.shown.change(next), ch.lifetime, ch.broadcast.Next}
+	return Feed{m.now, ch.shown.change(next), ch.lifetime, ch.broadcast.Next, ch.heard}
 }

@@ -15,6 +15,7 @@ import (
 // Playlists are a node's replicas of the playlist groups.
 type Playlists interface {
 	Active() []string
+	Heard(within time.Duration) []string
 	Feed(channel string, next proof.Position) playlist.Feed
 	// Date is the present one, in Unix ms.
 	Date() int64
@@ -42,7 +43,7 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	feed.Recorders, feed.UnixMs = r.recorders(), date
 	r.dropStalePairs(feed.Recorders, len(active))
 	channels := slices.Collect(maps.Keys(caller.progress))
-	for _, name := range active {
+	for _, name := range append(active, r.unseen(playlists)...) {
 		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
 			continue
 		}
@@ -64,6 +65,16 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		feed.Channels = append(feed.Channels, one)
 	}
 	return feed, nil
+}
+
+// unseen returns, in the first feeds after a time with no recorder, the channels that came and went meanwhile.
+func (r *Roster) unseen(playlists Playlists) []string {
+	listening := time.Since(r.listeningSince)
+	if listening > warmUp+absentAfter {
+		r.unwatched = 0
+		return nil
+	}
+	return playlists.Heard(r.unwatched + listening)
 }
 
 func channelOf(record *pb.Channel) recording.Channel {
@@ -88,7 +99,7 @@ func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.Recordi
 	if setting.EarlierUntilUnixMs != 0 {
 		feed.EarlierSince, feed.EarlierUntil = onClock(setting.EarlierSinceUnixMs), onClock(setting.EarlierUntilUnixMs)+clockLagMs
 	}
-	feed.Renditions = setting.GetRenditions().GetNames()
+	feed.Heard, feed.Renditions = uint64(listed.Heard), setting.GetRenditions().GetNames()
 }
 
 // dropStalePairs empties the cache when a recorder has come or gone, or most of its channels are no longer active.
@@ -123,31 +134,30 @@ func (r *Roster) duty(recorder, channel string, recorders []*pb.Recorder) pb.Cha
 	return pb.ChannelFeed_DUTY_NONE
 }
 
-// othersProgress returns how far any other recorder knows the channel to be stored, and the first segment that one may yet store.
+// othersProgress returns how far any recorder knows the channel to be stored, and the first segment that another may yet store.
 func (r *Roster) othersProgress(caller *member, channel recording.Channel) (stored, held *pb.Cursor) {
 	for _, m := range r.members {
-		if m == caller {
-			continue
-		}
 		if theirs := m.progress[channel].GetStored(); before(stored, theirs) {
 			stored = theirs
 		}
-		if theirs := m.held(channel); theirs != nil && (held == nil || before(theirs, held)) {
+	}
+	for _, m := range r.members {
+		if theirs := m.held(channel, stored); m != caller && theirs != nil && (held == nil || before(theirs, held)) {
 			held = theirs
 		}
 	}
 	return stored, held
 }
 
-func (m *member) held(channel recording.Channel) *pb.Cursor {
+func (m *member) held(channel recording.Channel, stored *pb.Cursor) *pb.Cursor {
 	progress := m.progress[channel]
 	switch {
-	case m.progress == nil && !m.absent():
-		return new(pb.Cursor) // It tells its progress to other nodes, and may hold anything.
-	case progress == nil:
+	case time.Since(m.heard) > diskPatience:
 		return nil
-	case !m.absent(), progress.OnDisk && time.Since(m.heard) < diskPatience:
-		return progress.Held
+	case m.progress == nil:
+		return new(pb.Cursor) // It told its progress to other nodes, and may hold anything.
+	case !m.absent(), before(stored, progress.GetOnDiskUntil()):
+		return progress.GetHeld()
 	}
 	return nil
 }

@@ -26,6 +26,8 @@ const (
 	warmUp = 3 * CallEvery
 	// diskPatience is how long others wait for an absent recorder that has the only copy of a segment on its disk.
 	diskPatience = 5 * time.Minute
+	// longestBreak bounds how far back recorders are told of broadcasts that none of them saw. A node that has just started assumes it.
+	longestBreak = time.Hour
 )
 
 var errWarmingUp = errors.New("this node has yet to hear all recorders")
@@ -36,6 +38,8 @@ type Roster struct {
 	members map[string]*member
 	// The node has heard calls without a break from listeningSince until lastCall.
 	listeningSince, lastCall time.Time
+	// unwatched is the length of the last break, until a recorder has been told of the broadcasts within it.
+	unwatched time.Duration
 	// pairs has each active channel's owner and backup, among the recorders that were present when it was filled.
 	pairs   map[string][2]string
 	present []string
@@ -46,6 +50,8 @@ type member struct {
 	heard time.Time
 	// progress is nil if its last call had none.
 	progress map[recording.Channel]*pb.Progress
+	// hearsay says that it was another node that last heard it.
+	hearsay bool
 }
 
 // New returns a roster that knows of no recorder.
@@ -69,13 +75,32 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 	if err := r.checkStore(m); err != nil {
 		return err
 	}
+	r.noteSilent(call.Silent)
 	if m.heard.Sub(r.lastCall) > warmUp {
-		r.listeningSince = m.heard
+		r.listeningSince, r.unwatched = m.heard, min(r.unwatched+min(m.heard.Sub(r.lastCall), longestBreak), longestBreak)
 	}
 	if r.members[name], r.lastCall = m, m.heard; m.heard.Sub(r.listeningSince) < warmUp {
 		return errWarmingUp
 	}
 	return nil
+}
+
+// noteSilent learns of recorders that went on for longer than this node heard them, so that it does not know what they hold.
+func (r *Roster) noteSilent(recorders []*pb.Recorder) {
+	for _, told := range recorders {
+		heard := time.Now().Add(-time.Duration(told.SilentMs) * time.Millisecond)
+		if known := r.members[told.Name]; known == nil || heard.Sub(known.heard) > absentAfter {
+			r.members[told.Name] = &member{Recorder: told, heard: heard, hearsay: true}
+		}
+	}
+}
+
+// Silent returns those of some recorders that have missed a call, and whose disks are still waited for.
+func Silent(recorders []*pb.Recorder) []*pb.Recorder {
+	return slices.DeleteFunc(recorders, func(r *pb.Recorder) bool {
+		silence := time.Duration(r.SilentMs) * time.Millisecond
+		return silence < 2*CallEvery || silence > diskPatience
+	})
 }
 
 // checkStore keeps out a recorder whose store is not the others'. It fills in the store's ID for one that could not read it.
@@ -96,7 +121,7 @@ func (r *Roster) checkStore(m *member) error {
 	return nil
 }
 
-func (m *member) absent() bool { return time.Since(m.heard) > absentAfter }
+func (m *member) absent() bool { return m.hearsay || time.Since(m.heard) > absentAfter }
 
 // Forget drops the recorders whose keys are revoked.
 func (r *Roster) Forget(revoked func(name string) bool) {
@@ -115,7 +140,7 @@ func (r *Roster) Recorders() []*pb.Recorder {
 func (r *Roster) recorders() (all []*pb.Recorder) {
 	for _, name := range slices.Sorted(maps.Keys(r.members)) {
 		described := proto.CloneOf(r.members[name].Recorder)
-		described.Absent = r.members[name].absent()
+		described.Absent, described.SilentMs = r.members[name].absent(), uint64(time.Since(r.members[name].heard).Milliseconds())
 		all = append(all, described)
 	}
 	return all
