@@ -71,7 +71,21 @@ func (b *Broadcast) checkStall() {
 		w.timer.Reset(secondLook)
 		return
 	default:
-		b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })
+		b.endSegment()
 	}
 	w.timer = nil
+}
+
+// endSegmentIfWaiting does not wait for stallAfter. Any goroutine may call it.
+func (b *Broadcast) endSegmentIfWaiting() {
+	b.stall.mu.Lock()
+	defer b.stall.mu.Unlock()
+	if !b.stall.since.IsZero() {
+		b.endSegment()
+	}
+}
+
+// endSegment ends the one in the making with what it has.
+func (b *Broadcast) endSegment() {
+	b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })
 }

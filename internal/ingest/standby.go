@@ -262,7 +262,9 @@ func (b *Broadcast) refuse(number uint64, cause error) {
 		case b.reported.ended(status):
 			b.stop(ErrEndedByOrder)
 		case standby.Stays(standby.Encoder{Backup: b.reported.request.Backup}, number, status):
-			b.standby.displaced.Store(number)
+			if b.standby.displaced.Swap(number) != number {
+				b.endSegmentIfWaiting()
+			}
 		case b.Number() == number:
 			b.stop(cause)
 		}
@@ -272,6 +274,9 @@ func (b *Broadcast) refuse(number uint64, cause error) {
 func (b *Broadcast) stepDownIfDisplaced() {
 	if number := b.standby.displaced.Load(); number == 0 || number != b.Number() {
 		return
+	}
+	if b.growing != nil {
+		b.endSegment() // If it has kept its position, that would become a gap.
 	}
 	b.mu.Lock()
 	// No segment in flight may get a position in its next broadcast.
