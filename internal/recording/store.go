@@ -239,13 +239,18 @@ func (s *Store) Forget(ctx context.Context, ref Ref) error {
 	return errors.Join(s.removeAll(ctx, ref, ""), s.removeEmptyFolder(ref.prefix()))
 }
 
+// removeAll lists first, because a folder's listing fails if a file goes meanwhile.
 func (s *Store) removeAll(ctx context.Context, ref Ref, except string) error {
-	var deletes errgroup.Group
-	deletes.SetLimit(deletesAtOnce)
+	var keys []string
 	for key, err := range s.keys(ctx, ref.prefix()) {
 		if err != nil {
-			return errors.Join(err, deletes.Wait())
+			return err
 		}
+		keys = append(keys, key)
+	}
+	var deletes errgroup.Group
+	deletes.SetLimit(deletesAtOnce)
+	for _, key := range keys {
 		if key != except {
 			deletes.Go(func() error { return s.remove(ctx, key) })
 		}

@@ -229,3 +229,13 @@ func TestAGatewayCannotDeleteAndAWorkerCannotRead(t *testing.T) {
 	}
 	require.Len(t, w.list(news, "", 10), 1)
 }
+
+func TestADeletionRemovesEveryPackOfALongRecording(t *testing.T) {
+	w := newWorld(t)
+	writer := recordingtest.Begin(t, w.store, news, 1)
+	for range 100 {
+		writer.Write("g")
+	}
+	require.NoError(t, w.admin.Delete(t.Context(), writer.Name()))
+	require.Eventually(t, func() bool { return len(w.packs(news)) == 1 }, time.Minute, 10*time.Millisecond)
+}
