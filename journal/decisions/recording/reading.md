@@ -1,0 +1,48 @@
+# Recorders make a recording's files, and gateways pass them on
+
+A recording must play up to the live edge, open in under 1 s after 12 hours, outlast any one recorder, and never slow a listing.
+
+| Option | Why not |
+|---|---|
+| Gateways read the store | Every gateway needs its key. A pack comes every 10 s, and HLS wants a playlist to grow every 3 s. Long playlists would take CPU from listings. Not built |
+| Gateways join the live window to what is stored | An outage of the store of over 30 s leaves a hole between them. Not built |
+| **The channel's recorder makes each file** | Taken. It has the unstored segments, and any other recorder can stand in for the rest |
+
+A gateway decides who may have a file, takes a viewer's turn before it fetches, and counts the bytes against its budget.
+It holds a whole file, so a recorder that dies in mid-answer costs the viewer nothing. The next recorder is asked after a failure, or after 400 ms.
+It also remembers how long each live recording was. A recorder that sees less does not answer, so a playlist does not shrink at that gateway.
+
+A gateway serves no recording while its copy of the ledger is over 5 s old. That makes recordings stop with the ledger's quorum. The alternative lets a gateway that is cut off go on serving what was taken down.
+
+## Numbers
+
+Five ffmpeg encoders ran on `tombola dev`, each with a viewer that polled every 0.3 s. Each row is one run, and has the worst case.
+
+| | From listed to in the recording's playlist | Longest request | Errors |
+|---|---|---|---|
+| Calm | 0.6 s | Under 0.1 s | 0 |
+| A recorder is killed | 2.6 s | 3.5 s | 0 |
+| A recorder is paused | 1.9 s | 2.9 s | 0 |
+| MinIO is paused | 1.6 s | 1.0 s | 0 |
+| The store is down, and the recorder restarts too | Until the store returns | 6 s | 503, since the head is only in the store |
+
+With curl at a real gateway, a generated recording of 12 hours took 0.13 s on MinIO and 0.11 s in a folder for its index, one playlist and a first segment. A seek took 5 ms. Its segments were a few bytes each, so add a real one's transfer.
+
+`BenchmarkLongRecording` has cold caches, on four cores:
+
+| Hours | Open | With 30 ms for each request to the store | Seek, with those 30 ms | Memory kept |
+|---|---|---|---|---|
+| 1 | 16 ms | 199 ms | 31 ms | 1.4 MB |
+| 12 | 49 ms | 292 ms | 63 ms | 2.6 MB |
+| 48 | 225 ms | 639 ms | 63 ms | 5.9 MB |
+
+The memory is in caches with a fixed number of pages, so it grows with a recording only up to their bound.
+A segment's name has 4 bytes of its hash, and that playlist is 179 KB in gzip. Names without a hash would be smaller, but a restore can give an unstored number to other bytes.
+A stock player at the live edge of a long recording still fetches the whole playlist at each reload. Delta playlists would mend that, but they are asked for by a query, which caches drop.
+
+## Totals and retention
+
+A running total for each account needs a mutable object, and repair after every crash. So a total is counted from the heads when it is asked for, and a slow count is reused for 20 times as long as it took. It has not been timed on a large account.
+
+Retention first counted from a recording's last date. That is the publisher's clock, and one that was three days behind lost its recording as soon as it was ready. Both dates are now the ledger's.
+Only a channel that the ledger knows to be deleted loses its recordings. One that it has never heard of may have been lost in a restore, so its files stay.
