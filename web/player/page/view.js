@@ -125,13 +125,13 @@ function showPlaying(v) {
 function tile(position) {
   const list = element("segments");
   // A seek in a recording leaves the old tiles behind.
-  for (const item of [...list.children]) if (Math.abs(Number(item.textContent) - position) > tiles) item.remove();
+  for (const item of [...list.children]) if (Math.abs(Number(item.textContent) - position) > 2 * tiles) item.remove();
   const next = [...list.children].find((item) => Number(item.textContent) >= position);
   if (next?.textContent === String(position)) return next;
   const item = Object.assign(document.createElement("li"), { textContent: String(position) });
   list.insertBefore(item, next ?? null);
-  if (list.children.length > tiles)
-    (item.previousElementSibling ? list.firstElementChild : list.lastElementChild)?.remove();
+  const played = Math.min(shown?.position ?? position, position);
+  for (const old of [...list.children].slice(0, -tiles)) if (Number(old.textContent) < played) old.remove();
   return item;
 }
 
