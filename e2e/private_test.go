@@ -91,6 +91,12 @@ func TestPrivateVideoNeedsAValidTokenAtEveryGatewayAndCache(t *testing.T) {
 
 	id := api.call(200, `PATCH /v1/channels/club {"playback_policy": "signed"}`)["playback_id"]
 	requireAnswers(t, refused, ways[:3], open, []string{"240p.m3u8"}, "at once")
+	// The caches rightly keep the public playlists for their max-age. No token has been used yet, so this wait can hide no leak.
+	for _, way := range ways[3:] {
+		for _, file := range []string{"index.m3u8", "240p.m3u8", "index.chromium.m3u8"} {
+			eventually(t, "the public "+file+" to expire", func() bool { return strings.HasPrefix(way.get(open+file), "403") })
+		}
+	}
 	key := api.call(201, `POST /v1/accounts/club/signing-keys {"name": "site"}`)
 	own := signToken(key, object{"sub": id, "exp": inAnHour()})
 	issued := api.call(201, `POST /v1/playback-tokens {"channel": "club", "seconds": 600}`)

@@ -59,3 +59,4 @@ While the ledger is out, a private viewer's requests for old segments wait too, 
 - nginx runs `if ... return` before `auth_request`, so each named location that can be reached that way checks the token again.
 - The publisher read the public playlists to learn which tracks were on air, and would have found none on a private channel. It now asks `/push/v2/tracks` with its stream key.
 - A viewer without a token first made the gateway read the money group. A cut-off gateway then refused a channel that had turned public. It now asks the playlist.
+- The test of the caches failed two runs in three: a cache still had the `index.m3u8` from before the change, within its `max-age` of 1 s. It now lets the public copies expire before it uses any token.
