@@ -1,4 +1,4 @@
-// Package push is the wire format between a publisher and a gateway: five POST
+// Package push is the wire format between a publisher and a gateway: POST
 // requests, each with the stream key as its bearer token.
 package push
 
