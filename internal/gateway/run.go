@@ -125,6 +125,7 @@ func (g *gateway) routes() http.Handler {
 	g.playback().Mount(mux)
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
+	mux.Handle("/embed/", player)
 	mux.Handle("/{$}", player)
 	return mux
 }
