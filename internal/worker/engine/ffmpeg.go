@@ -143,7 +143,7 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 			profiles[i] = outputs[i].Profile
 		}
 		stages := e.recipe.stages(profiles)
-		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), lookEvery(outputs[0].InParts), e.wake), make([]track, len(outputs))
+		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
 		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace}
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
@@ -191,6 +191,9 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	}
 	if len(e.milestones) == 0 {
 		e.ffmpeg.turns.Idle(&e.turn)
+	}
+	if outputs[0].InParts {
+		p.setPartDue(turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, true) <= partAwaitedMs)
 	}
 	return e.finishedMs, done, nil
 }

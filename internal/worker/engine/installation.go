@@ -113,7 +113,7 @@ func trace(engine ffmpeg, library *regexp.Regexp) (loaded []string, err error) {
 		return traced
 	}
 	args := strings.Fields(commonFlags + " " + new(recipe).inputFlags() + " -f null -")
-	p := engine.run(context.Background(), []stage{{args: args}}, nil, usualLook, func() {})
+	p := engine.run(context.Background(), []stage{{args: args}}, nil, func() {})
 	<-p.exited
 	if _, _, _, err = p.result(); !errors.Is(err, traced) {
 		return nil, errors.Join(fmt.Errorf("%s does not run; install ffmpeg 5.1 or later, with libx264", engine.path), err)

@@ -18,14 +18,14 @@ type pipeline struct {
 	wake   func()
 	input  chan struct{}
 	exited chan struct{}
-	// look is the longest time between two reads of its outputs.
-	look time.Duration
 
 	mu      sync.Mutex
 	pending [][]byte
 	closed  bool
 	// paused says that its processes are stopped, and awaited that others' are.
 	paused, awaited bool
+	// partDue says that its next frames end a part.
+	partDue bool
 	// These count the writes that were queued, that were sent to the decoder, and that it has taken in.
 	written, sent, read int
 	processes           []*process
@@ -38,8 +38,8 @@ type pipeline struct {
 }
 
 // run starts a process for each stage. It calls wake soon after input has been read or frames have come out, and when all have exited.
-func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, look time.Duration, wake func()) *pipeline {
-	p := &pipeline{look: look, wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
+func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
+	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
 	ctx, p.kill = context.WithCancelCause(ctx)
 	go func() {
 		ctx, cancel := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
@@ -168,8 +168,8 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
-	for every, running := p.look, true; running; {
-		running, every = await(every, finished), p.look
+	for every, running := usualLook, true; running; {
+		running, every = await(every, finished), usualLook
 		news := false
 		for _, s := range streams {
 			frames, bytes, err := s.read(buffer[:])
@@ -187,7 +187,7 @@ func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan 
 		if p.read < p.sent && allRead(decoder.stdin) {
 			p.read, news = p.sent, true
 		}
-		if !p.paused && (p.closed || p.awaited) {
+		if !p.paused && (p.closed || p.awaited || p.partDue) {
 			every = min(every, hurriedLook)
 		}
 		p.mu.Unlock()
@@ -211,6 +211,12 @@ func (p *pipeline) hasRead(writes int) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.read >= writes
+}
+
+func (p *pipeline) setPartDue(due bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.partDue = due
 }
 
 func (p *pipeline) closeInput() { p.send(func() { p.closed = true }) }

@@ -13,17 +13,12 @@ import (
 )
 
 const (
-	// Outputs are looked at every usualLook, or every hurriedLook once a segment is waited for. One that gave floodBytes may fill its socket before then.
+	// Outputs are looked at every usualLook, or every hurriedLook once a segment or a part is waited for. One that gave floodBytes may fill its socket before then.
 	usualLook, hurriedLook, floodedLook = 50 * time.Millisecond, 10 * time.Millisecond, 2 * time.Millisecond
 	floodBytes                          = 64 << 10
+	// A part is waited for from one chunk before its end. That is longer than a usualLook that has begun.
+	partAwaitedMs = 70
 )
-
-func lookEvery(inParts bool) time.Duration {
-	if inParts {
-		return hurriedLook
-	}
-	return usualLook
-}
 
 // await reports true at the clock's next multiple of every, so that one wake-up serves all segments, or false once a process is done.
 func await(every time.Duration, done <-chan struct{}) bool {
