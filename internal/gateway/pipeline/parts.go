@@ -15,7 +15,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is the path of a low-latency segment's parts, from their marks to their seals. No part is served yet.
+// This file is the path of a low-latency segment's parts, from their marks to their seals. No part is served yet, so
+// only the lab should turn the setting on. A part is sealed about 65 ms after its end, for a third more of a gateway's CPU.
+// See journal/decisions/checks/signed-parts.md.
 
 var partWait = promauto.NewHistogram(prometheus.HistogramOpts{
 	Name: "tombola_gateway_part_wait_seconds", Help: "From the end of a part, by its sender's timestamps, until it is sealed.",

@@ -20,20 +20,28 @@ type Part struct {
 // SetParts takes all of a segment's parts so far. Call it before the Input or End that brings the newest one's source.
 func (seg *Segment) SetParts(parts []*Part) { seg.parts = parts }
 
-// askForParts comes before the attempt is fed. It sends the source up to each mark that the attempt has not had,
-// since a worker knows a mark by the chunk that ends there.
+// askForParts comes before the attempt is fed, and asks it for the parts that are new to it. For their deadlines,
+// all belong to the chunk that is about to be fed. The trailer asks for those that have no mark.
 func (a *attempt) askForParts() {
+	if !a.inParts {
+		return
+	}
 	parts := a.seg.parts
-	for i := len(a.partChunks); a.inParts && i < len(parts); i++ {
+	for i := len(a.partChunks); i < len(parts); i++ {
 		a.partChunks = append(a.partChunks, len(a.chunks))
 		mark := parts[i].Mark
-		if mark == nil || i+1 < len(parts) && parts[i+1].Mark == mark {
-			continue
+		lastOfItsMark := i+1 == len(parts) || parts[i+1].Mark != mark
+		if mark != nil && lastOfItsMark {
+			a.sendToMark(mark, i+1)
 		}
-		chunk := &work.Chunk{Attempt: a.id, Frames: mark.Frames, Ms: mark.DurationMs, Parts: uint8(i + 1)}
-		a.send(work.KindChunk, chunk, a.seg.input.Data[a.sentBytes:mark.Bytes])
-		a.sentBytes = int(mark.Bytes)
 	}
+}
+
+// sendToMark sends the source up to a mark, which finishes that many parts. A worker knows a mark by the chunk that ends there.
+func (a *attempt) sendToMark(mark *proof.Mark, parts int) {
+	chunk := &work.Chunk{Attempt: a.id, Frames: mark.Frames, Ms: mark.DurationMs, Parts: uint8(parts)}
+	a.send(work.KindChunk, chunk, a.seg.input.Data[a.sentBytes:mark.Bytes])
+	a.sentBytes = int(mark.Bytes)
 }
 
 // partsInAll is what the attempt's trailer says of its parts.
@@ -54,14 +62,20 @@ func (a *attempt) partDue() (due time.Time, owes bool) {
 	if index == len(a.partChunks) {
 		return due, false
 	}
-	last := a.partChunks[index]
-	if a.finished <= last {
-		due = a.finishedAt
+	chunk := a.partChunks[index]
+	return a.withGrace(a.expectedThrough(chunk), chunk), true
+}
+
+// expectedThrough returns the latest that a healthy worker would finish all chunks up to this one.
+func (a *attempt) expectedThrough(chunk int) time.Time {
+	if chunk < a.finished {
+		return a.expectedAfter(time.Time{}, chunk) // Progress on later chunks does not put it off.
 	}
-	for i := min(a.finished, last); i <= last; i++ {
-		due = a.expectedAfter(due, i)
+	at := a.finishedAt
+	for i := a.finished; i <= chunk; i++ {
+		at = a.expectedAfter(at, i)
 	}
-	return a.withGrace(due, last), true
+	return at
 }
 
 // PartDelivered takes a task's next part, which has its receipt. Even a cancelled task's is evidence.
