@@ -66,6 +66,22 @@ A loan can be kept only once, up to `max_advance`, and shows on the account. The
 They were held until the deadline if the gateway may have paid for them, so that nobody paid twice. The fund now bears the second purchase.
 In `gateway-frozen` on four shared cores, p99.9 until listed fell from 4,220 to 1,230 ms at 400 channels, and 26 stalls to none. At 500 channels it fell from 4,440 to 2,020 ms, and 80 s of stalls to 2 s.
 
+## At full size
+
+Each audit was clean, and no refund was pending at the end. The first three scenarios ran side by side, on 8, 8 and 5 cores, and `starved` once more on 4.
+
+| Scenario | Full fund | Empty fund | `pay_ratio`, and 0855db6f's |
+|---|---|---|---|
+| `gateway-frozen` | 11,739 repaid; nothing | 9,960 owed | 1.053 to 1.060; 1.054 to 1.064 |
+| `ledger-blackout` | 31,244 unapproved; 4,675 repaid and 9,350 unapproved | Nothing; 4,675 owed | 1.077 to 1.083; 1.077 to 1.092 |
+| `starved` | Nothing, twice | Nothing, twice | 1.050; 1.048 to 1.050 |
+| `random-faults`, ten seeds | 2,992 to 24,920 repaid | 4,732 to 14,456 owed | 1.150 and 1.127; 1.151 and 1.140, on two of them |
+
+`starved` refuses what it cannot carry, so it made no gap and had nothing to refund. In the first three, the audit excused no honest result on either build. In `random-faults` it excused four late ones in one seed.
+A blackout's refunds are mostly flagged, so staff have them to approve.
+
+The audit's `charge_lost` first excused a refund for a listed job after any fault within 20 s of its task. It now takes the gateway's own failure just after the listing. It was used at most twice in a run of `random-faults`, and never in the other three.
+
 ## The breaker goes
 
 It held a channel's segments back after a paid gap. These are `pay_ratio`, with the gaps in brackets, on four cores of a shared machine whose load was 30 to 130. Each limit is 1.15. One run each, so only the limit is shown, and no difference.
