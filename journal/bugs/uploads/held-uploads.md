@@ -12,9 +12,11 @@ One scenario takes the ledger out for 2 to 14 s while a gateway is paused, kille
 | Each run has 420 uploads | Late gaps | Seconds late, in all | Listed late |
 |---|---|---|---|
 | Starved, before | 67; 82 | 421; 424 | 1; 0 |
-| Starved, after | 57; 61 | 210; 250 | 0; 0 |
+| Starved, after | 57; 61; 65 | 210; 250; 293 | 0; 0; 0 |
 
-So late gaps had risen since `0855db6f` while uploads that vanished with no gap had fallen by more. The rule does not count those.
+In the last two starved runs, some channels of every kind had no read answered for 16 to 24 s. So 14 and 74 positions left their playlists unseen.
+
+Late gaps had risen since `0855db6f` while uploads that vanished with no gap had fallen by more. The rule does not count those.
 
 ## Mended
 
