@@ -18,9 +18,9 @@ import (
 
 // This file is all that an ingest process needs of the ledger: its own record, and where the gateways are.
 
-// join reads the gateways. It lists this process if the ledger does not, or if it is starting.
-func (n *node) join(ctx context.Context, starting bool) error {
-	joined, err := n.ledger.JoinIngest(ctx, &v1.JoinIngestRequest{Ingest: n.config.record(), Replace: starting})
+// join reads the gateways. It lists this process if the ledger has no record of its name, or in place of that.
+func (n *node) join(ctx context.Context, replace bool) error {
+	joined, err := n.ledger.JoinIngest(ctx, &v1.JoinIngestRequest{Ingest: n.config.record(), Replace: replace})
 	if err != nil {
 		return fmt.Errorf("join the network: %w", err)
 	}
@@ -42,8 +42,12 @@ func (n *node) followLedger(ctx context.Context) error {
 	warn := rate.Sometimes{Interval: 10 * time.Second}
 	for pace.Sleep(ctx, askEvery) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		err := n.join(asking, false)
+		replace := n.mustList.Load()
+		err := n.join(asking, replace)
 		cancel()
+		if replace && err == nil {
+			n.mustList.Store(false)
+		}
 		if connect.CodeOf(err) == connect.CodePermissionDenied {
 			return err
 		} else if err != nil && ctx.Err() == nil {

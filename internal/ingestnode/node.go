@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,6 +41,8 @@ type node struct {
 	cores    cores.Governor
 	reach    reach
 	machine  machine
+	// mustList says that the process has taken the ports, and that the ledger may still have its predecessor's addresses.
+	mustList atomic.Bool
 }
 
 // Run serves until ctx ends or it has retired for a successor, and then until the segments in hand are decided.
@@ -64,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer bound.Close()
-	if err := n.join(ctx, true); ctx.Err() != nil {
+	if err := n.join(ctx, !n.sockets.HasPredecessor()); ctx.Err() != nil {
 		return nil // It was stopped while it waited for the ledger.
 	} else if err != nil {
 		return err
@@ -118,6 +121,7 @@ func (n *node) serveEncoders(ctx context.Context, bound *ports.Ports) error {
 	if err := n.takePorts(ctx, bound); err != nil {
 		return err
 	}
+	n.mustList.Store(true)
 	slog.Info("ingest is serving", "name", n.name, "host", n.config.Host, "memory_mb", n.config.MemoryMB)
 	ctx, stop := context.WithCancel(ctx)
 	var retiring sync.WaitGroup
