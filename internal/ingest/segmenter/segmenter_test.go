@@ -108,6 +108,8 @@ type viewer struct {
 	// discontinuities leaves out the one that follows a wrap of the timestamps, which wraps counts.
 	discontinuities, wraps int
 	books                  books
+	// lastWrap indexes the segment that followed the last wrap. Each wrap excuses only one discontinuity.
+	lastWrap int
 	// last is the newest picture.
 	last     []byte
 	lastTime mpegts.Time
@@ -146,8 +148,8 @@ func (v *viewer) take(seg segment) error {
 	}
 	switch {
 	case !seg.Discontinuity:
-	case v.wasBeforeWrap() && goesOnAcrossWrap(v.segments[len(v.segments)-1], seg):
-		v.wraps++
+	case anyBeforeWrap(v.segments[v.lastWrap:]) && goesOnAcrossWrap(v.segments[len(v.segments)-1], seg):
+		v.wraps, v.lastWrap = v.wraps+1, len(v.segments)
 	default:
 		v.discontinuities++
 	}
@@ -155,8 +157,8 @@ func (v *viewer) take(seg segment) error {
 	return nil
 }
 
-func (v *viewer) wasBeforeWrap() bool {
-	return slices.ContainsFunc(v.segments, func(seg segment) bool { return seg.Frames > 0 && seg.firstPicture().Sub(0) < 0 })
+func anyBeforeWrap(segments []segment) bool {
+	return slices.ContainsFunc(segments, func(seg segment) bool { return seg.Frames > 0 && seg.firstPicture().Sub(0) < 0 })
 }
 
 // goesOnAcrossWrap reports whether a segment begins where the one before ends, and the timestamps wrapped in that.
@@ -250,7 +252,7 @@ func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
 		require.Zero(t, v.discontinuities)
 		last := v.segments[len(v.segments)-1]
-		require.Equal(t, v.wasBeforeWrap() && last.firstPicture().Sub(0) >= 0, v.wraps == 1, "a discontinuity follows a wrap")
+		require.Equal(t, anyBeforeWrap(v.segments) && last.firstPicture().Sub(0) >= 0, v.wraps == 1, "a discontinuity follows a wrap")
 		for _, seg := range v.segments[:len(v.segments)-1] {
 			require.GreaterOrEqual(t, seg.DurationMs, uint32(1000))
 		}
