@@ -16,7 +16,7 @@ import (
 
 func TestDocsAndAlertsNameOnlyMetricsThatExist(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{})
+	n := startWithIngest(t, cluster.Spec{})
 	// An alert on a rise would miss the first refusal, were that to begin its series. Some of the others appear with a first segment.
 	require.Equal(t, http.StatusOK, n.pushClip(n.createChannel("news").StreamKey))
 	var exported strings.Builder

@@ -74,7 +74,7 @@ func serve(t *testing.T, alter cdn) string {
 	b := newBroadcast()
 	gateway := http.Handler(&viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": &hls.Handler{Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }}},
-		Authorise: func(context.Context, viewers.Subject, string) error { return nil },
+		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	})
 	fetch := func(path string) *httptest.ResponseRecorder {

@@ -39,7 +39,7 @@ func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
 	o.handler = &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": o.route},
-		Authorise: func(context.Context, viewers.Subject, string) error { return nil },
+		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn: func(_ *http.Request, _ string, bytes int) error {
 			if o.busy && bytes > 0 {
 				return errors.New("no CPU")

@@ -37,25 +37,25 @@ type Gate struct {
 }
 
 // Authorise is the router's step.
-func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token string) error {
+func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token string) (playbackID string, _ error) {
 	if token == "" {
-		return g.withoutToken(ctx, subject.Channel)
+		return "", g.withoutToken(ctx, subject.Channel)
 	}
 	view, err := g.Current(ctx, subject.Channel)
 	if err != nil {
-		return err
+		return "", err
 	}
 	access := g.Registry.Access(subject.Channel)
-	if view != nil && access.Known && access.Version >= view.Access.Version {
-		// No playlist hears of a new key.
+	if upToDate := view != nil && access.Known && access.Version >= view.Access.Version; upToDate {
+		// An unknown key may be a new one, of which playlists are not told. So that is judged again below.
 		if err := judge(access, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) {
-			return refusalOf(err)
+			return access.PlaybackID, refusalOf(err)
 		}
 	}
 	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
-		return err
+		return "", err
 	}
-	return refusalOf(judge(access, subject, token))
+	return access.PlaybackID, refusalOf(judge(access, subject, token))
 }
 
 // withoutToken may let a viewer in by a copy that is behind. The router then sends only what was listed as public.

@@ -75,7 +75,10 @@ func TestAGatewayThatIsBehindNeverJudgesByItsOldCopy(t *testing.T) {
 		l.restrict(func() { l.private, l.keys = true, []string{"old"} })
 		gate := Gate{registry.New(l, 1<<20), func(context.Context, string) (*playlist.View, error) { return &playlist.View{Access: l.access}, nil }}
 		go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
-		ask := func(token string) error { return gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token) }
+		ask := func(token string) error {
+			_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token)
+			return err
+		}
 
 		require.NoError(t, ask(l.token(t, "old")), "it has just started, and has no copy yet")
 		syncs := l.syncs

@@ -38,7 +38,8 @@ type Router struct {
 	// Routes has each by the first part of its paths, such as "hls".
 	Routes map[string]Route
 	// Authorise refuses a token that is not valid for the subject, and an empty one if the channel is private.
-	Authorise func(ctx context.Context, subject Subject, token string) error
+	// It returns the playback ID that a valid token is for.
+	Authorise func(ctx context.Context, subject Subject, token string) (playbackID string, err error)
 	// Turn returns when there is CPU for an answer of this size.
 	Turn func(r *http.Request, channel string, bytes int) error
 }
@@ -87,10 +88,13 @@ func (router *Router) serve(r *Request) error {
 	if r.Subject, err = route.Subject(r.Context(), r.Name); err != nil {
 		return err
 	}
-	if err := router.Authorise(r.Context(), r.Subject, r.token); err != nil {
+	playbackID, err := router.Authorise(r.Context(), r.Subject, r.token)
+	if err != nil {
 		return err
 	}
 	if r.File == checkFile && r.HasToken() {
+		// The cache files its answers under this, since a later channel may have the same paths.
+		r.ResponseHeader().Set("Tombola-Playback-Id", playbackID)
 		return r.Send(Answer{Kind: check})
 	}
 	return route.Serve(r)

@@ -54,7 +54,7 @@ func startGateway(t testing.TB, recorders ...http.Handler) gateway {
 	g := gateway{TB: t, registry: new(fakeRegistry)}
 	server := httptest.NewServer(&viewers.Router{
 		Routes:    map[string]viewers.Route{"vod": New(g.registry, recordingtest.Serve(t, recorders...), budget.New(64<<20))},
-		Authorise: func(context.Context, viewers.Subject, string) error { return nil },
+		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	})
 	t.Cleanup(server.Close)

@@ -2,6 +2,7 @@
 package playtoken
 
 import (
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -26,13 +27,23 @@ func (g Grant) Covers(wanted Grant) bool {
 
 type claims struct {
 	jwt.RegisteredClaims
-	Recording string `json:"recording,omitempty"`
+	Recording recordingClaim `json:"recording,omitempty"`
+}
+
+// A recordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
+type recordingClaim string
+
+func (c *recordingClaim) UnmarshalJSON(text []byte) error {
+	if json.Unmarshal(text, (*string)(c)) != nil || *c == "" {
+		return ErrNoRecording
+	}
+	return nil
 }
 
 // Sign returns a token. The key is the text of the secret itself.
 func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) {
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{
-		jwt.RegisteredClaims{Subject: grant.PlaybackID, ExpiresAt: jwt.NewNumericDate(expires)}, grant.Recording,
+		jwt.RegisteredClaims{Subject: grant.PlaybackID, ExpiresAt: jwt.NewNumericDate(expires)}, recordingClaim(grant.Recording),
 	})
 	token.Header["kid"] = keyID
 	return token.SignedString([]byte(secret))
@@ -40,12 +51,13 @@ func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) 
 
 // These are all of Verify's errors. Viewers see them, and none quotes the token.
 var (
-	ErrMalformed  = errors.New("the playback token is not a JWT of at most 2,048 bytes, with text for kid and sub, and a number for exp")
-	ErrUnknownKey = errors.New("the playback token's kid is revoked, or is not a signing key of this channel's account")
-	ErrForged     = errors.New("the playback token is not signed by HS256 with its key's secret")
-	ErrExpired    = errors.New("the playback token has expired")
-	ErrEndless    = errors.New("the playback token's exp is over ten years away; give it in seconds since 1970, not in ms")
-	ErrEarly      = errors.New("the playback token is not valid yet")
+	ErrMalformed   = errors.New("the playback token is not a JWT of at most 2,048 bytes, with text for kid and sub, and a number for exp")
+	ErrUnknownKey  = errors.New("the playback token's kid is revoked, or is not a signing key of this channel's account")
+	ErrForged      = errors.New("the playback token is not signed by HS256 with its key's secret")
+	ErrExpired     = errors.New("the playback token has expired")
+	ErrEndless     = errors.New("the playback token's exp is over ten years away; give it in seconds since 1970, not in ms")
+	ErrNoRecording = errors.New("the playback token's recording is not an ID; leave it out to open the whole channel")
+	ErrEarly       = errors.New("the playback token is not valid yet")
 )
 
 var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
@@ -70,7 +82,9 @@ func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 	case err == nil && c.ExpiresAt.After(time.Now().AddDate(10, 0, 0)):
 		return Grant{}, ErrEndless
 	case err == nil:
-		return Grant{c.Subject, c.Recording}, nil
+		return Grant{c.Subject, string(c.Recording)}, nil
+	case errors.Is(err, ErrNoRecording):
+		return Grant{}, ErrNoRecording
 	case errors.Is(err, ErrUnknownKey):
 		return Grant{}, ErrUnknownKey
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):

@@ -35,6 +35,8 @@ func TestEachFaultOfATokenIsNamed(t *testing.T) {
 		sign(hs256, 7, secret, good):                                                ErrMalformed,
 
 		sign(hs256, "site", secret, jwt.MapClaims{"sub": "news.1"}):                                   ErrMalformed,
+		sign(hs256, "site", secret, jwt.MapClaims{"sub": "news.1", "exp": soon, "recording": ""}):     ErrNoRecording,
+		sign(hs256, "site", secret, jwt.MapClaims{"sub": "news.1", "exp": soon, "recording": nil}):    ErrNoRecording,
 		sign(hs256, "site", secret, jwt.MapClaims{"exp": soon - 61}):                                  ErrExpired,
 		sign(hs256, "site", secret, jwt.MapClaims{"exp": soon * 1000}):                                ErrEndless,
 		sign(hs256, "site", secret, jwt.MapClaims{"exp": soon, "nbf": soon}):                          ErrEarly,
