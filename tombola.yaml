@@ -88,7 +88,8 @@ ingest:
   tls_key: ""
   # The name at which encoders reach those ports. Channels' URLs have it. "" means the host that they listen on.
   host: ""
-  # Bounds the process, and so its encoders. 0 means an eighth of the memory of the machine, or of its cgroup.
+  # Bounds the process, and so its encoders. One of 6 Mbit/s takes about 8 MB, and more during an outage.
+  # 0 means an eighth of the memory of the machine, or of its cgroup.
   memory_mb: 0
   # How long it keeps its encoders after a new process has taken over its ports.
   drain_limit: 12h
