@@ -73,11 +73,11 @@ func TestPlayersPlayThroughTheSwitchToABackupAndBack(t *testing.T) {
 	c, players := n.createChannel("match", "--ladder", "240p:240:400"), openStockPlayers(t)
 	primary := playFilm(t, 0, 75, "-f", "flv", n.Ingests[0].RTMPURL(c.StreamKey))
 	require.Equal(t, "primary", h.await("broadcast.started/match/1")["encoder"])
-	playFilm(t, 0, 75, "-f", "mpegts", n.Ingests[1].BackupSRTURL(c.StreamKey))
-	n.awaitEncoders(c, "primary rtmp on air", "backup srt standby")
 	awaitSegments(t, c, 3)
 	players.watch(c)
 	players.reach(1)
+	playFilm(t, 10, 65, "-f", "mpegts", n.Ingests[1].BackupSRTURL(c.StreamKey))
+	n.awaitEncoders(c, "primary rtmp on air", "backup srt standby")
 
 	primary.Signal(syscall.SIGSTOP)
 	require.Equal(t, "backup", h.await("broadcast.resumed/match/2")["encoder"])

@@ -49,7 +49,8 @@ With encoders in step, viewers see up to 2 s twice and miss nothing. The Start f
 - The simulation found a primary that took the channel back the moment its process found the ledger again. Its encoder had been steady all along. The process's answers must now have been steady too.
 - The first measurement gave 2.0 to 2.2 s for a killed process, which is too good for a timeout of 1.5 s. The test had left that process frozen, so the backups were on air already. It now checks who is on air first.
 - An encoder that is asked to reconnect would have lost the channel to its backup, since a newcomer with a rival waits for a whole segment. Its last report says that it is moving, which gives it 3 s.
-- When a gateway died with the encoder's process, a segment that it was transcoding held the playlist until its deadline: 8.0 s between two segments. The leader now adds to the Start that this gateway is gone, which makes the gap at once: 3.9 and 4.1 s.
+- When a gateway died with the encoder's process, a segment that it was transcoding held the playlist until its deadline: 8.0 s between two segments. The leader now adds to the Start that this gateway is gone, which makes the gap at once: 3.9 to 4.6 s in six cases, and 5.25 s in a seventh. The workers were paused for 0.6 s of each, to make it happen.
+- A displaced encoder used to be stopped, which ended its open segment. As a silent standby it left that open until its position had become a gap, in one run of three. It now ends it when it is displaced.
 - An encoder that finishes used to close the playlist, and stock players stop there. It now waits up to 4 s for a standby, and closes the playlist only if none came.
 
 ## Left out
