@@ -147,6 +147,16 @@ func TestPrivateVideoNeedsAValidTokenAtEveryGatewayAndCache(t *testing.T) {
 	requireAnswers(t, refused, ways, open, files[:2], "it was listed in private")
 	require.NotContains(t, gateway.get(open+"240p.m3u8"), files[0])
 
+	t.Log("a new channel of the same name")
+	api.call(200, `PATCH /v1/channels/club {"playback_policy": "signed"}`)
+	files = laterFiles(gateway, with(issued["token"]))[:2]
+	requireAnswers(t, "^200", ways, with(issued["token"]), files, "so that the caches have it")
+	api.call(204, "DELETE /v1/channels/club")
+	n.createChannel("club", "--account", "club")
+	namesakes := with(api.call(201, `POST /v1/playback-tokens {"channel": "club", "seconds": 600}`)["token"])
+	requireAnswers(t, "^404", ways, namesakes, files, "it is the deleted channel's")
+	require.NotContains(t, gateway.get(namesakes+"240p.m3u8"), files[0])
+
 	const anyToken = "eyJhbGci"
 	require.Contains(t, shipped.logs(), open)
 	require.NotContains(t, shipped.logs(), anyToken)

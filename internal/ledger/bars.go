@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -43,12 +44,12 @@ func (b *bars) add(channel string, ends uint32, suspended bool) {
 	b.pending[channel], b.next = order, ""
 }
 
-func (b *bars) setAccess(channel string, version uint64, private bool) {
+func (b *bars) setAccess(c *pb.Channel, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	order := b.pending[channel]
-	order.Access = playlist.Access{Version: version, Private: private}
-	b.pending[channel] = order
+	order := b.pending[c.Name]
+	order.Access = playlist.Access{Version: version, Private: c.Settings.GetPrivate(), CreationID: c.CreationId}
+	b.pending[c.Name] = order
 }
 
 func (b *bars) waiting() map[string]playlist.Bar {

@@ -16,7 +16,8 @@ const generationAge = 15 * time.Second
 
 // A page is a view and its playlists, each rendered on first use.
 type page struct {
-	view *playlist.View
+	// view is as much of read as belongs to this channel.
+	read, view *playlist.View
 	// since is when this gateway first saw its last position.
 	since time.Time
 	// burstAt is when it last saw positions come together, as they do behind one that was late.
@@ -27,18 +28,21 @@ type page struct {
 	media        [forms][]func() []byte
 }
 
-func newPage(view *playlist.View) *page {
-	p := &page{view: view, since: time.Now()}
+func newPage(read *playlist.View) *page {
+	view := read.Own()
+	p := &page{read: read, view: view, since: time.Now()}
 	for form := range forms {
 		p.multivariant[form] = sync.OnceValue(func() []byte { return renderMultivariant(view, form) })
 		for i := range view.Ladder {
 			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name, form) }))
 		}
 	}
-	if !view.Access.Private {
-		if p.public = p; view.Public() != view {
-			p.public = newPage(view.Public())
-		}
+	switch public := view.Public(); {
+	case view.Access.Private:
+	case public == view:
+		p.public = p
+	default:
+		p.public = newPage(public)
 	}
 	return p
 }
@@ -112,7 +116,7 @@ func (c *pages) of(channel string, view *playlist.View) *page {
 	if time.Since(c.born) > generationAge {
 		c.young, c.old, c.born = map[string]*page{}, c.young, time.Now()
 	}
-	if last := p; last == nil || last.view != view {
+	if last := p; last == nil || last.read != view {
 		if p = newPage(view); last != nil {
 			p.follow(last)
 		}

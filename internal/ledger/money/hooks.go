@@ -17,7 +17,7 @@ type Hooks struct {
 	// Ending comes just before an Order that raises that count now, and not in a released build's log or a snapshot.
 	Ending func(channel string)
 	// Access is given the feed's version at the last change to who may watch a channel, unless it has always been public.
-	Access func(channel string, version uint64, private bool)
+	Access func(channel *pb.Channel, version uint64)
 }
 
 // Hook must come before the first command.
@@ -29,7 +29,7 @@ func (s *state) order(c *pb.Channel) {
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)
 	}
 	if version := s.accessVersion(c); version > 0 && s.hooks.Access != nil {
-		s.hooks.Access(c.Name, version, c.Settings.GetPrivate())
+		s.hooks.Access(c, version)
 	}
 }
 

@@ -42,11 +42,11 @@ func (s *state) accessVersion(c *pb.Channel) uint64 {
 }
 
 // EachAccess tells of every channel what Hooks.Access would, with a version of 0 for one that has always been public.
-func (m *Machine) EachAccess(tell func(channel string, version uint64, private bool)) {
+func (m *Machine) EachAccess(tell func(channel *pb.Channel, version uint64)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for name, c := range m.channels {
-		tell(name, m.accessVersion(c), c.Settings.GetPrivate())
+	for _, c := range m.channels {
+		tell(c, m.accessVersion(c))
 	}
 }
 

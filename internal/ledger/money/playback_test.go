@@ -67,7 +67,7 @@ func TestEachChangeOfAccessReachesThePlaylistWithAVersionThatASyncHas(t *testing
 	w := newWorld(t, shortRules())
 	var version uint64
 	var isPrivate bool
-	w.m.Hook(money.Hooks{Access: func(_ string, v uint64, p bool) { version, isPrivate = v, p }})
+	w.m.Hook(money.Hooks{Access: func(c *pb.Channel, v uint64) { version, isPrivate = v, c.Settings.GetPrivate() }})
 	first := w.do(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("1")}).Reply.(*pb.Channel)
 	id := w.do(as("acme"), w.keyRequest()).Reply.(*pb.SigningKey).Id
 	require.Zero(t, version)
@@ -106,7 +106,7 @@ func TestARestoreCarriesOverATurnToPrivateAndARevocation(t *testing.T) {
 	restored.advance(1)
 	require.True(t, restored.m.Stats().Paused)
 	private := map[string]bool{}
-	restored.m.EachAccess(func(channel string, _ uint64, is bool) { private[channel] = is })
+	restored.m.EachAccess(func(c *pb.Channel, _ uint64) { private[c.Name] = c.Settings.GetPrivate() })
 	require.Equal(t, map[string]bool{"news": true}, private)
 	require.Empty(t, restored.account("acme").SigningKeys)
 }

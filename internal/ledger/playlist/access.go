@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // Access is the money group's last word on who may watch a channel. It is zero for one that has always been public.
@@ -11,42 +12,65 @@ type Access struct {
 	// Version is the money group's at that word. A gateway whose copy is older must not judge a token.
 	Version uint64
 	Private bool
+	// CreationID tells the channel from earlier ones of its name. FirstOwn is the position after theirs, which this group fills in.
+	CreationID uint64
+	FirstOwn   proof.Position
+}
+
+// setAccess notes where the channel's own video begins, if it is a new one.
+func (ch *channel) setAccess(access Access) {
+	last := ch.bar.Access
+	access.FirstOwn = last.FirstOwn
+	if last.Version > 0 && access.CreationID != last.CreationID {
+		access.FirstOwn = ch.next()
+	}
+	ch.bar.Access = access
 }
 
 func (a Access) proto() *pb.Access {
 	if a == (Access{}) {
 		return nil
 	}
-	return &pb.Access{Version: a.Version, Private: a.Private}
+	return &pb.Access{Version: a.Version, Private: a.Private, CreationId: a.CreationID, FirstOwn: uint64(a.FirstOwn)}
 }
 
-func accessOf(m *pb.Access) Access { return Access{m.GetVersion(), m.GetPrivate()} }
+func accessOf(m *pb.Access) Access {
+	return Access{m.GetVersion(), m.GetPrivate(), m.GetCreationId(), proof.Position(m.GetFirstOwn())}
+}
 
-// Public returns the view without its last private entry and all before that. It is v itself if none is private.
-func (v *View) Public() *View {
-	isPrivate := func(e Entry) bool { return e.Private }
-	if !slices.ContainsFunc(v.Removed, isPrivate) && !slices.ContainsFunc(v.Entries, isPrivate) {
+// Public returns the view for a viewer without a token.
+func (v *View) Public() *View { return v.after(func(e Entry) bool { return e.Private }) }
+
+// Own returns the view for a viewer with a token, which does not open the private video of an earlier channel of this name.
+func (v *View) Own() *View {
+	return v.after(func(e Entry) bool { return e.Private && e.Position < v.Access.FirstOwn })
+}
+
+// after returns the view without its last hidden entry and all before that. It is v itself if none is hidden.
+func (v *View) after(hidden func(Entry) bool) *View {
+	if !slices.ContainsFunc(v.Removed, hidden) && !slices.ContainsFunc(v.Entries, hidden) {
 		return v
 	}
-	public, kept := *v, slices.Concat(v.Removed, v.Entries)
-	for ; slices.ContainsFunc(kept, isPrivate); kept = kept[1:] {
-		if kept[0].Position < public.First {
+	rest, kept := *v, slices.Concat(v.Removed, v.Entries)
+	for ; slices.ContainsFunc(kept, hidden); kept = kept[1:] {
+		if kept[0].Position < rest.First {
 			continue
 		}
-		if public.First++; kept[0].Discontinuity {
-			public.Discontinuities++
+		if rest.First++; kept[0].Discontinuity {
+			rest.Discontinuities++
 		}
 	}
-	public.keep(kept, max(len(kept)-len(v.Entries), 0))
-	return &public
+	rest.keep(kept, max(len(kept)-len(v.Entries), 0))
+	return &rest
 }
 
 // ResetAccess is for a restore, whose money group may be later or earlier than the backup of this one.
 func (m *Machine) ResetAccess(name string, access Access) {
-	if access == (Access{}) && m.channels[name] == nil {
+	if access.Version == 0 && m.channels[name] == nil {
 		return
 	}
 	if ch, refusal := m.channel(name, true); refusal == 0 {
-		ch.bar.Access, ch.shown.access = access, access
+		ch.setAccess(access)
+		ch.shown.access = ch.bar.Access
 	}
 }

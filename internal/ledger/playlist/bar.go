@@ -28,7 +28,7 @@ func (m *Machine) Barred(channel string, bar Bar) bool {
 
 func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if bar.Access.Version > ch.bar.Access.Version && m.version >= version6 {
-		ch.bar.Access = bar.Access
+		ch.setAccess(bar.Access)
 	}
 	if !bar.follows(ch.bar) {
 		return Result{}

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -245,8 +246,8 @@ func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
 	}
 	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
-	l.money.EachAccess(func(channel string, version uint64, private bool) {
-		l.playlists.MachineOf(channel).ResetAccess(channel, playlist.Access{Version: version, Private: private})
+	l.money.EachAccess(func(c *pb.Channel, version uint64) {
+		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playlist.Access{Version: version, Private: c.Settings.GetPrivate(), CreationID: c.CreationId})
 	})
 	o.Backup, err = l.backup()
 	return err
