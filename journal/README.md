@@ -34,6 +34,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
+- [Signed parts of a segment](decisions/checks/signed-parts.md)
 - [What the structural check leaves to a worker](decisions/checks/structural-check.md)
 - [Proving that honest runs cannot differ](decisions/checks/undefined-pixels.md)
 - [A verdict acts at once](decisions/checks/verdicts.md) *(replaced in part)*
@@ -61,14 +62,17 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ingest
 
 - [When a broadcast begins](decisions/ingest/first-frame.md) *(replaced in part)*
+- [A process that holds the encoders](decisions/ingest/ingest-process.md)
 - [Tracks are ordered by their timestamps before they are cut](decisions/ingest/interleaving.md)
 - [Video that pauses while the audio goes on](decisions/ingest/pauses.md) *(replaced in part)*
 - [A picture may not change inside a segment](decisions/ingest/picture-changes.md)
+- [An ingest process passes its TCP sockets on, and pins its SRT callers](decisions/ingest/port-hand-over.md)
 - [Streams that ffmpeg plays and Tombola did not](decisions/ingest/quirks.md)
 - [Timestamp repair moves time, and drops no frame](decisions/ingest/repair-moves-time.md)
 - [Reading RTMP near its floor](decisions/ingest/rtmp-reads.md)
 - [Where to cut](decisions/ingest/segmenter.md)
 - [What an SRT handshake proves](decisions/ingest/srt-handshakes.md)
+- [A standby's own process decides, from reports that the ledger does not log](decisions/ingest/standby-encoder.md)
 - [Sending a segment before its end is known](decisions/ingest/streaming-segmenter.md) *(replaced in part)*
 - [Stalls, backlogs and rival encoders](decisions/ingest/takeovers-and-backlogs.md)
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
@@ -110,6 +114,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Revoking keys, and keeping strangers out](decisions/ledger/revocation.md)
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
+- [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)
 
 ### Measurements
 
@@ -118,6 +123,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the fixes since `21d8135` cost](decisions/measurements/cost-of-the-fixes.md)
 - [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
+- [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
@@ -149,9 +155,18 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Results that wait unread](decisions/payments/unread-results.md) *(replaced)*
 - [Counting usage where positions are decided](decisions/payments/usage.md)
 
+### Recording
+
+- [A clip is a recording of copied segments](decisions/recording/clips.md)
+- [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
+- [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
+- [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
+- [A recording is a run of packs that are written once](decisions/recording/store-format.md)
+
 ### Scheduling
 
 - [Whose failure it is](decisions/scheduling/blame.md)
+- [Checking and paying have types of their own](decisions/scheduling/checker-and-payroll.md)
 - [A gateway that draws few workers](decisions/scheduling/few-workers.md)
 - [Fewer layers around the scheduler](decisions/scheduling/fewer-layers.md)
 - [Noticing a freeze sooner](decisions/scheduling/freezes.md)
@@ -159,6 +174,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [When to hedge](decisions/scheduling/hedging.md) *(replaced in part)*
 - [Where a full fleet's idle cores go](decisions/scheduling/idle-cores.md)
 - [Several connections for a lossy line](decisions/scheduling/lanes.md)
+- [Checks of resent segments keep off workers that are catching up](decisions/scheduling/late-checks.md)
 - [Placing work by what a line delivers](decisions/scheduling/lines.md) *(replaced in part)*
 - [One goroutine owns the scheduler](decisions/scheduling/mailbox.md)
 - [A rescue is limited by room](decisions/scheduling/rescue.md)
@@ -213,9 +229,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Viewers
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
+- [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
+- [The player finds its way in a recording by the signed manifest](decisions/viewers/player-recordings.md)
 - [Checking proofs in a browser](decisions/viewers/player.md) *(replaced in part)*
 - [What playlists declare, and the time](decisions/viewers/playlist-tags.md) *(replaced in part)*
+- [The playlist says who may watch](decisions/viewers/private-playback.md)
 - [What stock players need](decisions/viewers/stock-players.md)
 
 ## Bugs
@@ -236,6 +255,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger node that was replaced got no evidence](bugs/checks/evidence-not-copied.md)
 - [Bytes that failed at one gateway were listed by another, after a ledger outage](bugs/checks/failed-bytes-at-another-gateway.md)
 - [A gateway listed the bytes that it had seen fail, when they were sent again](bugs/checks/failed-bytes-listed-on-retry.md)
+- [A failed check that only a cut-off node has](bugs/checks/failed-check-on-a-cut-off-node.md)
 - [A referee's finding was lost if the nodes restarted during a ledger outage](bugs/checks/finding-lost-in-restart.md)
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
 - [Disputes without evidence had honest work bought twice for a day](bugs/checks/honest-accused-for-a-day.md)
@@ -259,6 +279,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Evidence that was not yet filed lay outside `memory_mb`](bugs/checks/unfiled-evidence-outside-memory.md)
 - [An unfinished check was forgotten after 30 s without a referee](bugs/checks/unfinished-check-frees-cheat.md)
 - [A doubt that lost its evidence barred honest bytes](bugs/checks/unheard-doubt-bars-bytes.md)
+- [A verdict stays at a gateway that is cut off from the ledger](bugs/checks/verdict-stays-at-a-cut-off-gateway.md)
 
 ### Ingest
 
@@ -368,6 +389,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The reserve paid for new segments](bugs/payments/reserve-pays-for-segments.md)
 - [A result for a gap went unpaid when the ledger was slow](bugs/payments/result-for-a-gap.md)
 - [Two kinds of result were never handed in on the next link](bugs/payments/result-not-handed-in.md)
+- [A punctual sender is charged for a gap in overload](bugs/payments/sender-charged-in-overload.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
@@ -376,6 +398,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
 - [After a ledger outage, workers declined good tickets](bugs/payments/workers-decline-after-outage.md)
+
+### Recording
+
+- [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
+- [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
+- [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
+- [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
+- [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 
 ### Restores
 
@@ -505,6 +535,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Negative composition offsets lost and bunched pictures](bugs/timestamps/negative-offsets.md)
 - [A picture turned back after its third keyframe](bugs/timestamps/orientation-lapses.md)
 - [A parameter set was lost with the frame that brought it](bugs/timestamps/parameter-set-lost-with-its-frame.md)
+- [Three faults of timestamps, and how common their kinds were](bugs/timestamps/pictures-shown-before-their-b-frames.md)
 - [Two pictures of a segment got one decoding time](bugs/timestamps/repeated-decoding-time.md)
 - [Frames were lost or misplaced when their rate rose](bugs/timestamps/rising-rate-loses-frames.md)
 - [Sound at a new sample rate was restamped at the old one](bugs/timestamps/sample-rate-taken-for-a-stray.md)
@@ -525,6 +556,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
+- [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
@@ -535,7 +567,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
-- [An upload that waits behind a late one is listed after its 6 s (open)](bugs/uploads/upload-behind-a-late-one.md)
+- [An upload that waited behind a late one was listed after its 6 s](bugs/uploads/upload-behind-a-late-one.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
 - [An uploaded `EXT-X-ENDLIST` got 200 and ended nothing](bugs/uploads/upload-endlist-ignored.md)
 - [What became of an upload](bugs/uploads/upload-fates.md) *(replaced)*
@@ -559,6 +591,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Viewers
 
+- [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
@@ -577,7 +610,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
-- [Silent video with one picture in a segment does not play](bugs/viewers/silent-slides-never-play.md)
+- [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
