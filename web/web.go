@@ -24,17 +24,17 @@ const cdn = "https://cdn.jsdelivr.net/npm/"
 
 var recordingID = regexp.MustCompile(`^(.+)\.[0-9a-f]{24}$`)
 
-//go:embed player all:lib libraries.json page.html home.html
+//go:embed player all:lib libraries.json page.html embed.html home.html
 var embedded embed.FS
 
-// Player serves /watch/{channel or recording} and its files, and a page at / that leads there. gateways, which may be nil, returns the
-// base URLs to which a page moves when the gateway that served it fails.
+// Player serves /watch/{channel or recording}, the same without branding at /embed/, their files, and a page at / that leads there.
+// gateways, which may be nil, returns the base URLs to which a page moves when the gateway that served it fails.
 func Player(network proof.Key, gateways func() []string) http.Handler {
 	return player(embedded, network, gateways)
 }
 
 func player(files fs.FS, network proof.Key, gateways func() []string) http.Handler {
-	page := template.Must(template.ParseFS(files, "page.html", "home.html"))
+	page := template.Must(template.ParseFS(files, "page.html", "embed.html", "home.html"))
 	imports := mapImports(files)
 	importsJSON, _ := json.Marshal(imports) // Maps of strings always encode.
 	policy := securityPolicy(imports, importsJSON)
@@ -57,17 +57,16 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 		}
 		redirect(w, to)
 	})
-	mux.HandleFunc("GET /watch/{channel}", func(w http.ResponseWriter, r *http.Request) {
+	showPlayer := func(w http.ResponseWriter, name, file string) {
 		var others []string
 		if gateways != nil {
 			others = gateways()
 		}
-		name := r.PathValue("channel")
 		channel, playlist := name, "/hls/"+name+"/index.m3u8"
 		if id := recordingID.FindStringSubmatch(name); id != nil {
 			channel, playlist = id[1], "/vod/"+name+"/index.m3u8"
 		}
-		show(w, "page.html", map[string]any{
+		show(w, file, map[string]any{
 			"Name":      name,
 			"Channel":   channel,
 			"Playlist":  playlist,
@@ -76,17 +75,22 @@ func player(files fs.FS, network proof.Key, gateways func() []string) http.Handl
 			"Libraries": imports.Integrity,
 			"ImportMap": template.HTML(`<script type="importmap">` + string(importsJSON) + `</script>`),
 		})
-	})
-	mux.HandleFunc("GET /watch/{channel}/{rest...}", func(w http.ResponseWriter, r *http.Request) {
-		if r.PathValue("rest") != "" {
-			http.NotFound(w, r)
-			return
-		}
-		redirect(w, strings.TrimSuffix("../"+url.PathEscape(r.PathValue("channel"))+"?"+r.URL.RawQuery, "?"))
-	})
-	mux.Handle("GET /watch/player/{file...}", serveFiles(files, "no-cache"))
-	mux.Handle("GET /watch/lib/{file...}", serveFiles(files, "public, max-age=31536000, immutable"))
+	}
+	for folder, file := range map[string]string{"/watch/": "page.html", "/embed/": "embed.html"} {
+		mux.HandleFunc("GET "+folder+"{channel}", func(w http.ResponseWriter, r *http.Request) { showPlayer(w, r.PathValue("channel"), file) })
+		mux.HandleFunc("GET "+folder+"{channel}/{rest...}", dropFinalSlash)
+		mux.Handle("GET "+folder+"player/{file...}", serveFiles(files, folder, "no-cache"))
+		mux.Handle("GET "+folder+"lib/{file...}", serveFiles(files, folder, "public, max-age=31536000, immutable"))
+	}
 	return mux
+}
+
+func dropFinalSlash(w http.ResponseWriter, r *http.Request) {
+	if r.PathValue("rest") != "" {
+		http.NotFound(w, r)
+		return
+	}
+	redirect(w, strings.TrimSuffix("../"+url.PathEscape(r.PathValue("channel"))+"?"+r.URL.RawQuery, "?"))
 }
 
 // redirect keeps the address relative, since a proxy may add a prefix.
@@ -95,10 +99,10 @@ func redirect(w http.ResponseWriter, to string) {
 	w.WriteHeader(http.StatusSeeOther)
 }
 
-func serveFiles(files fs.FS, cacheControl string) http.HandlerFunc {
+func serveFiles(files fs.FS, folder, cacheControl string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", cacheControl) // ServeFileFS removes it from an error.
-		http.ServeFileFS(w, r, files, strings.TrimPrefix(r.URL.Path, "/watch/"))
+		http.ServeFileFS(w, r, files, strings.TrimPrefix(r.URL.Path, folder))
 	}
 }
 

@@ -49,7 +49,7 @@ func TestTheRootLeadsToAChannel(t *testing.T) {
 
 func TestLibrariesArePinnedWhereverTheyComeFrom(t *testing.T) {
 	files := fstest.MapFS{}
-	for _, name := range []string{"page.html", "home.html", "libraries.json"} {
+	for _, name := range []string{"page.html", "embed.html", "home.html", "libraries.json"} {
 		data, err := fs.ReadFile(embedded, name)
 		require.NoError(t, err)
 		files[name] = &fstest.MapFile{Data: data}

@@ -135,12 +135,20 @@ export class Channel {
    * @param {(progress: Progress) => void} onProgress
    */
   segment(signal, rendition, { position, path }, onProgress) {
+    return this.verify(signal, rendition, position, (at) => downloadSegment(at, path, onProgress));
+  }
+
+  /**
+   * Does the same with bytes from anywhere.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} position
+   * @param {(at: Attempt) => Promise<Uint8Array<ArrayBuffer>>} getBytes
+   */
+  verify(signal, rendition, position, getBytes) {
     const wanted = { ...this.#identity, position, rendition };
     return this.#gateways.withFailover(signal, async (at) => {
-      const [bytes, proof] = await Promise.all([
-        downloadSegment(at, path, onProgress),
-        download(at, `${position}.proof`),
-      ]);
+      const [bytes, proof] = await Promise.all([getBytes(at), download(at, `${position}.proof`)]);
       return { bytes, verdict: orRefuse(wanted, this.#onRefused, () => verifySegment(wanted, proof, bytes)) };
     });
   }

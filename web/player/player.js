@@ -21,6 +21,8 @@ import { Source } from "./source.js";
 const tickMs = 100;
 /** A paused viewer's video is fetched this many seconds ahead. */
 const mostAhead = 60;
+/** Less is fetched for a viewer who has yet to press play, since a page may hold many such players. */
+const aheadUntilPlayed = 3;
 /** A lone segment waits this long before it ends a stall. The one after it may then be as much late. */
 const headStartMs = 700;
 /** A picture that has stood still for this long is a stall, and its cause is shown. */
@@ -190,7 +192,7 @@ export class Player {
     return {
       liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.jumpAt } : undefined),
       starved: () => this.#starved,
-      full: () => this.#ahead > mostAhead,
+      full: () => this.#ahead > (this.#awaitsPlay ? aheadUntilPlayed : mostAhead),
       canDecode,
       onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
@@ -243,6 +245,10 @@ export class Player {
 
   get #atLiveEdge() {
     return this.#following && this.#live?.over === false;
+  }
+
+  get #awaitsPlay() {
+    return this.#paused && this.#movedAt === -Infinity;
   }
 
   get #starved() {
@@ -442,7 +448,7 @@ export class Player {
 
   /** @type {(superseded: boolean) => State} */
   #state(superseded) {
-    if (this.#paused && this.#movedAt === -Infinity) return "ready";
+    if (this.#awaitsPlay) return this.#ahead > 0 ? "ready" : this.#feed.cause;
     if (this.#paused) return superseded ? "pausedBeforeNext" : "paused";
     if (!this.#stalled && this.#buffer?.hasPicture === false) return this.#ladder.soundOnly ? "soundOnly" : "noPicture";
     if (!this.#stalled) return "playing";

@@ -3,13 +3,13 @@
 // It finds its way by the signed manifest and a few pages, and reads no rendition's playlist. So a seek costs the same
 // in a recording of any length.
 /** @import { OnRefused, Progress } from "./channel.js" */
-/** @import { Gateways } from "./gateways.js" */
+/** @import { Attempt, Gateways } from "./gateways.js" */
 /** @import { Manifest, RecordedEntry } from "./manifest.js" */
 import { downloadSegment, orRefuse } from "./channel.js";
 import { download } from "./gateways.js";
 import { pageEntries, verifyManifest, verifyPage, verifyRecorded } from "./manifest.js";
 import { parseIndex } from "./playlist.js";
-import { verifySegment } from "./proof.js";
+import { check, verifySegment } from "./proof.js";
 
 const keptPages = 4;
 const usualSeconds = 2;
@@ -118,17 +118,28 @@ export class Recording {
    * @param {number} number
    * @param {(progress: Progress) => void} onProgress
    */
-  async segment(signal, rendition, number, onProgress) {
+  segment(signal, rendition, number, onProgress) {
+    const path = `${rendition}/${number}.ts`;
+    return this.verify(signal, rendition, number, (at) => downloadSegment(at, path, onProgress, patiently));
+  }
+
+  /**
+   * Does the same with bytes from anywhere.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} number
+   * @param {(at: Attempt) => Promise<Uint8Array<ArrayBuffer>>} getBytes
+   */
+  async verify(signal, rendition, number, getBytes) {
+    if (number >= this.entries) await this.refresh(signal);
+    check(number < this.entries, `the recording's manifest has no segment ${number}`);
     const entry = await this.entry(signal, number);
     const { network, channel } = this.#identity;
     const wanted = { network, channel, position: entry.position, rendition };
     const { name, key } = /** @type {Manifest} */ (this.#manifest).recorder;
     const recorded = { number, start: entry.start, recorder: name, recorderKey: key };
     return this.#gateways.withFailover(signal, async (at) => {
-      const [bytes, proof] = await Promise.all([
-        downloadSegment(at, `${rendition}/${number}.ts`, onProgress, patiently),
-        download(at, `${number}.proof`, patiently),
-      ]);
+      const [bytes, proof] = await Promise.all([getBytes(at), download(at, `${number}.proof`, patiently)]);
       const verdict = orRefuse(wanted, this.#onRefused, () => {
         verifyRecorded(entry, proof);
         return verifySegment(wanted, proof, bytes);

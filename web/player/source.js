@@ -45,6 +45,11 @@ export class Source {
     else this.recording = this.#open(name);
   }
 
+  /** What each path begins with. */
+  get tokenPrefix() {
+    return this.token && `t/${encodeURIComponent(this.token)}/`;
+  }
+
   /** Keeps `recording` up to date. A live channel plays on without it. @param {AbortSignal} signal ends it */
   async followRecording(signal) {
     while (!signal.aborted && (this.live || !this.recording?.ready)) {
@@ -78,8 +83,7 @@ export class Source {
    * @param {string} name
    */
   #folder(route, name) {
-    const prefix = () => this.token && `t/${encodeURIComponent(this.token)}/`;
-    const path = () => `${prefix()}${route}/${encodeURIComponent(name)}/`;
+    const path = () => `${this.tokenPrefix}${route}/${encodeURIComponent(name)}/`;
     return new Gateways(this.#address.gateways, (base) => this.#onGateway(base, route === "vod"), path);
   }
 }

@@ -1,30 +1,15 @@
-// All that the page shows. Names and errors come from the network, so they are only ever set as text.
+// What the watch page shows around the player. Names come from the network, so they are only ever set as text.
+/** @import { PlayerStatus } from "../element.js" */
 /** @import { Verified } from "../feed.js" */
-/** @import { Liveness } from "../liveness.js" */
-/** @import { Status } from "../player.js" */
-/** @import { Wanted } from "../proof.js" */
-/** @import { Words } from "./states.js" */
+import { domOf } from "../element/dom.js";
+import { states } from "../element/states.js";
 import { audioRendition } from "../proof.js";
-import { states } from "./states.js";
 
+const { element, setText } = domOf(document);
 const tiles = 24;
-const alertMs = 15_000;
-let alertTimer = 0;
 let keyOrigin = "";
 /** @type {Verified | undefined} */
 let shown;
-
-/** @param {string} id */
-export const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-
-/**
- * @param {string} id
- * @param {string} text
- */
-export function setText(id, text) {
-  // A screen reader would read out a live region each time that it is set.
-  if (element(id).textContent !== text) element(id).textContent = text;
-}
 
 /** @param {"verified" | "refused" | "gaps"} id */
 function count(id) {
@@ -32,22 +17,14 @@ function count(id) {
   element(id).classList.add("counted");
 }
 
-/** @param {Words} words */
-export function showState({ tone, label, notice, verified }) {
-  element("state").dataset.state = tone;
-  setText("state", label);
-  setText("notice", notice);
-  element("chain").toggleAttribute("data-current", verified);
-  element("liveness").hidden = !verified;
-  element("past").hidden = verified || !element("chain").dataset.position;
-}
-
-/** @param {Status} status */
+/** @param {PlayerStatus} status */
 export function showStatus({ state, onScreen, liveness }) {
   if (onScreen && onScreen !== shown) showPlaying(onScreen);
   shown = onScreen;
-  if (liveness) showDelay(liveness);
-  showState({ ...states[state], verified: states[state].verified && onScreen !== undefined });
+  if (liveness) setText("time-note", liveness.detail);
+  const current = states[state].verified && onScreen !== undefined;
+  element("chain").toggleAttribute("data-current", current);
+  element("past").hidden = current || !element("chain").dataset.position;
 }
 
 /** @param {string} base */
@@ -84,14 +61,6 @@ function workerNote(v) {
   }
   const what = v.madeAs === v.rendition ? "this rendition" : `${v.madeAs}, which stands in for this rendition`;
   return `Signed ${what} of that source, made with ${v.engine}.`;
-}
-
-/** @param {Liveness} liveness */
-function showDelay({ state, text, detail }) {
-  setText("liveness", text);
-  setText("time-note", detail);
-  element("liveness").title = detail;
-  element("liveness").dataset.state = state;
 }
 
 /**
@@ -150,18 +119,8 @@ export function showGap(position) {
   item.setAttribute("title", "A gap: the network listed nothing here");
 }
 
-/**
- * @param {Wanted | undefined} wanted
- * @param {string} reason
- */
-export function showRefused(wanted, reason) {
+/** @param {number | undefined} position */
+export function showRefused(position) {
   count("refused");
-  if (wanted) tile(wanted.position).classList.add("refused");
-  const what = wanted ? `segment ${wanted.position} (${wanted.rendition})` : "the recording's manifest";
-  setText("alert", `Refused a copy of ${what}: ${reason}.`);
-  element("alert").hidden = false;
-  clearTimeout(alertTimer);
-  alertTimer = setTimeout(() => {
-    element("alert").hidden = true;
-  }, alertMs);
+  if (position !== undefined) tile(position).classList.add("refused");
 }

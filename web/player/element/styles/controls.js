@@ -1,3 +1,5 @@
+// The buttons and the menu.
+export const controlsStyle = `
 /* The controls lie over the bottom of the picture. Each is large enough for a finger. */
 #controls {
   --size: 44px;
@@ -42,7 +44,7 @@
   }
   input {
     min-width: 0;
-    accent-color: var(--gold);
+    accent-color: var(--accent);
   }
 }
 
@@ -50,7 +52,10 @@
   width: 72px;
 
   /* A phone has keys for it. */
-  @media (width < 600px) or (pointer: coarse) {
+  @media (pointer: coarse) {
+    display: none;
+  }
+  @container (width < 580px) {
     display: none;
   }
 }
@@ -72,29 +77,11 @@
   min-height: 40px;
 }
 
-#screen:fullscreen {
-  background: #000;
-
-  video {
-    height: 100vh;
-    max-height: none;
-  }
-  .status {
-    position: absolute;
-    inset: 0 0 auto;
-    background: #000a;
-  }
-  #alert {
-    position: absolute;
-    inset: auto 0 72px;
-  }
-}
-
 /* What lies over the picture fades while it plays, unless the viewer is using it or it has a warning. */
 #screen[data-idle]:has(#state[data-state="playing"]):not(:has(#controls :focus-visible)) {
   #controls,
-  &:fullscreen .status:has(#liveness[data-state="playing"] + [hidden]) {
-    opacity: 0;
+  .status:has(#liveness:is([data-state="playing"], [data-state="recorded"]) + [hidden]) {
+    opacity: var(--faded, 0);
     transition: opacity 0.3s;
   }
   #controls > * {
@@ -104,3 +91,9 @@
     cursor: none;
   }
 }
+
+/* With no controls, the status shows only to warn of a replay. */
+#screen:not([data-controls]) :is(#controls, #go-live, .status:not(:has(#liveness[data-state="failed"]))) {
+  display: none;
+}
+`;

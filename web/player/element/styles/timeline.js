@@ -1,3 +1,5 @@
+// The timeline and its clock.
+export const timelineStyle = `
 /* A recording's timeline has a row of its own, above the buttons. */
 #controls > #track {
   position: relative;
@@ -27,7 +29,7 @@
   width: 100%;
   height: var(--size);
   appearance: none;
-  background: linear-gradient(to right, var(--gold) var(--played), #fff5 0) center / 100% 4px no-repeat;
+  background: linear-gradient(to right, var(--accent) var(--played), #fff5 0) center / 100% 4px no-repeat;
   cursor: pointer;
   touch-action: none;
 
@@ -39,13 +41,13 @@
     height: var(--thumb);
     appearance: none;
     border-radius: 50%;
-    background: var(--gold);
+    background: var(--accent);
   }
   &::-moz-range-thumb {
     width: var(--thumb);
     height: var(--thumb);
     border: 0;
-    background: var(--gold);
+    background: var(--accent);
   }
 }
 
@@ -93,7 +95,7 @@
   white-space: nowrap;
   cursor: default;
 
-  @media (width >= 480px) {
+  @container (width >= 460px) {
     &::after {
       content: attr(data-length);
       opacity: 0.7;
@@ -104,3 +106,4 @@
 #screen:not([data-recorded]) :is(#clock, #moment) {
   display: none;
 }
+`;

@@ -11,7 +11,9 @@ const say = (tone, label, notice = "") => ({ tone, label, notice, verified: fals
 /** @type {typeof say} */
 const watching = (...parts) => ({ ...say(...parts), verified: true });
 
-/** @type {Record<State | "wrongKey" | "malformedKey" | "unsupported", Words>} */
+/** @typedef {"wrongKey" | "malformedKey" | "misconfigured" | "unsupported"} Failure why the player does not try */
+
+/** @type {Record<State | Failure, Words>} */
 export const states = {
   loading: say("loading", "Loading"),
   playing: watching("playing", "Playing, verified"),
@@ -39,5 +41,6 @@ export const states = {
   undecodable: say("failed", "Cannot play", "This browser cannot decode the video. The player keeps trying."),
   wrongKey: say("failed", "Wrong key", "The key in this link is not that of the network which signed this video."),
   malformedKey: say("failed", "Wrong key", "The key in this link is not 64 hex digits. Ask for the link again."),
+  misconfigured: say("failed", "Cannot play", "This page has not set the player up correctly."),
   unsupported: say("failed", "Cannot play", "This browser lacks Media Source Extensions, which proofs need."),
 };

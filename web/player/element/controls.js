@@ -1,0 +1,136 @@
+// The player's controls. The browser's own would offer video that has gone, and hide the notices in full screen.
+/** @import { TombolaPlayer } from "../element.js" */
+/** @import { Status } from "../player.js" */
+/** @import { Dom } from "./dom.js" */
+
+/** The controls fade once the viewer has left them alone for this long. */
+const idleMs = 3000;
+const stepSeconds = 5;
+
+export class Controls {
+  #element;
+  #player;
+  #video;
+  #volume;
+  #idleTimer = 0;
+  /** The index of the captions that are shown, or -1. */
+  #captions = -1;
+
+  /**
+   * @param {Dom} dom
+   * @param {TombolaPlayer} player
+   * @param {GlobalEventHandlers} keyboard whose keys it takes
+   */
+  constructor({ element }, player, keyboard) {
+    const [screen, video] = [element("screen"), /** @type {HTMLVideoElement} */ (element("video"))];
+    const volume = /** @type {HTMLInputElement} */ (element("volume"));
+    this.#element = element;
+    this.#player = player;
+    this.#video = video;
+    this.#volume = volume;
+    element("play").addEventListener("click", () => this.#togglePause());
+    element("mute").addEventListener("click", () => this.#toggleSound());
+    element("captions").addEventListener("click", () => this.#nextCaptions());
+    element("full-screen").addEventListener("click", () => this.#toggleFullScreen());
+    element("go-live").addEventListener("click", () => player.goLive());
+    volume.addEventListener("input", () => Object.assign(video, { muted: false, volume: volume.valueAsNumber }));
+
+    // A tap that brings the controls back does nothing else.
+    let tapWoke = false;
+    screen.addEventListener("pointerdown", ({ pointerType }) => {
+      tapWoke = pointerType === "touch" && getComputedStyle(element("controls")).opacity !== "1";
+    });
+    video.addEventListener("click", () => this.#enabled && !tapWoke && this.#togglePause());
+    video.addEventListener("dblclick", () => this.#enabled && this.#toggleFullScreen());
+    for (const event of ["pointerdown", "pointermove", "keydown", "focusin"]) {
+      screen.addEventListener(event, () => this.#wake());
+    }
+    keyboard.addEventListener("keydown", (event) => this.#enabled && this.#press(event));
+    this.#wake();
+  }
+
+  /** @param {Status} status */
+  show({ paused }) {
+    const video = this.#video;
+    const [stopped, silent, full] = [paused || video.ended, video.muted || video.volume === 0, this.#fullScreen];
+    this.#setButton("play", stopped, stopped ? "Play" : "Pause");
+    this.#setButton("mute", silent, silent ? "Turn the sound on" : "Mute");
+    this.#setButton("full-screen", full, full ? "Leave full screen" : "Full screen");
+    this.#setButton("captions", this.#captions >= 0, "Captions");
+    this.#element("captions").hidden = this.#captionTracks.length === 0;
+    for (const [i, track] of this.#captionTracks.entries()) track.mode = i === this.#captions ? "showing" : "hidden";
+    this.#volume.valueAsNumber = silent ? 0 : video.volume;
+  }
+
+  get #enabled() {
+    return this.#player.hasAttribute("controls");
+  }
+
+  get #fullScreen() {
+    return document.fullscreenEnabled === true && this.#element("screen").matches(":fullscreen");
+  }
+
+  get #captionTracks() {
+    return [...this.#video.textTracks].filter(({ kind }) => kind === "captions");
+  }
+
+  /** @param {KeyboardEvent} event */
+  #press(event) {
+    /** @type {Record<string, () => void>} */
+    const keys = {
+      " ": () => this.#togglePause(),
+      k: () => this.#togglePause(),
+      m: () => this.#toggleSound(),
+      c: () => this.#nextCaptions(),
+      f: () => this.#toggleFullScreen(),
+      ArrowLeft: () => this.#player.skip(-stepSeconds),
+      ArrowRight: () => this.#player.skip(stepSeconds),
+    };
+    const { key, target, ctrlKey, metaKey, altKey } = event;
+    const ownKeys = target === this.#volume || target instanceof HTMLSelectElement;
+    const presses = key === " " && target instanceof HTMLButtonElement;
+    if (!keys[key] || ctrlKey || metaKey || altKey || ownKeys || presses) return;
+    event.preventDefault();
+    keys[key]();
+    this.#wake();
+  }
+
+  /**
+   * Shows a button's second icon while it is on.
+   * @param {string} id
+   * @param {boolean} on
+   * @param {string} label
+   */
+  #setButton(id, on, label) {
+    const button = this.#element(id);
+    button.toggleAttribute("data-on", on);
+    if (button.title !== label) Object.assign(button, { title: label, ariaLabel: label });
+  }
+
+  #wake() {
+    const screen = this.#element("screen");
+    screen.removeAttribute("data-idle");
+    clearTimeout(this.#idleTimer);
+    this.#idleTimer = setTimeout(() => screen.setAttribute("data-idle", ""), idleMs);
+  }
+
+  #togglePause() {
+    if (this.#video.paused) this.#player.play();
+    else this.#player.pause();
+  }
+
+  #toggleFullScreen() {
+    if (this.#fullScreen) document.exitFullscreen();
+    else if (document.fullscreenEnabled) this.#element("screen").requestFullscreen();
+    else Reflect.get(this.#video, "webkitEnterFullscreen")?.call(this.#video); // An iPhone has only this.
+  }
+
+  #toggleSound() {
+    this.#video.muted = !this.#video.muted;
+    if (this.#video.volume === 0) Object.assign(this.#video, { muted: false, volume: 1 });
+  }
+
+  #nextCaptions() {
+    this.#captions = this.#captions + 1 < this.#captionTracks.length ? this.#captions + 1 : -1;
+  }
+}

@@ -1,0 +1,134 @@
+// Makes a page's own hls.js verify each segment before it plays it. It loads no hls.js itself.
+/** @import { FragmentLoaderContext, HlsConfig, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js" */
+/** @import { Channel } from "./channel.js" */
+/** @import { Verdict } from "./proof.js" */
+/** @import { Refused } from "./refused.js" */
+import { parseNetworkKey } from "./network-key.js";
+import { describeRefusal } from "./refused.js";
+import { Source } from "./source.js";
+
+/**
+ * @typedef {object} VerifierOptions
+ * @property {string} networkKey the key that every proof must lead back to, in hex
+ * @property {string} src the playlist_url of a channel, a recording or a clip, with its token if it needs one
+ * @property {(verdict: Verdict) => void} [onVerified] its `time` tells live video from a replay
+ * @property {(refused: Refused) => void} [onRefused]
+ */
+
+const playlistUrl = /^(.*?\/)(?:t\/([^/]+)\/)?(?:hls|vod)\/([^/]+)\/[^/]+\.m3u8$/;
+
+export class Verifier {
+  #source;
+  #options;
+  #base;
+
+  /** @param {VerifierOptions} options */
+  constructor(options) {
+    const network = parseNetworkKey(options.networkKey, "networkKey");
+    const { origin, pathname } = new URL(options.src, location.href);
+    const [, prefix, token, name] = playlistUrl.exec(pathname) ?? [];
+    if (!name) throw new TypeError("src must be a playlist_url, such as https://HOST/hls/CHANNEL/index.m3u8");
+    this.#options = options;
+    this.#base = origin + prefix;
+    this.#source = new Source(
+      { network, name, token, gateways: [this.#base] },
+      { onRefused: (wanted, error) => options.onRefused?.(describeRefusal(wanted, error)), onGateway() {} },
+    );
+  }
+
+  /** The playback token. A new one is used from the next request on, with no stall. */
+  get token() {
+    return this.#source.token;
+  }
+
+  set token(token) {
+    this.#source.token = token.trim();
+  }
+
+  /**
+   * Returns settings for `new Hls`, to go after the page's own.
+   * @param {HlsConfig["loader"]} Base what downloads: Hls.DefaultConfig.loader, or the page's own
+   * @returns {Partial<HlsConfig>}
+   */
+  config(Base) {
+    const verifier = this;
+
+    class TokenLoader extends Base {
+      /**
+       * @param {LoaderContext} context
+       * @param {LoaderConfiguration} config
+       * @param {LoaderCallbacks<LoaderContext>} callbacks
+       */
+      load(context, config, callbacks) {
+        // hls.js is told the URL that it asked for, since it takes a segment whose URL has changed for another.
+        /** @type {typeof callbacks.onSuccess} */
+        const onSuccess = (response, stats, _, details) =>
+          callbacks.onSuccess({ ...response, url: context.url }, stats, context, details);
+        super.load({ ...context, url: verifier.#withToken(context.url) }, config, { ...callbacks, onSuccess });
+      }
+    }
+
+    class SegmentLoader extends TokenLoader {
+      #life = new AbortController();
+
+      /**
+       * @param {LoaderContext} context
+       * @param {LoaderConfiguration} config
+       * @param {LoaderCallbacks<LoaderContext>} callbacks
+       */
+      load(context, config, callbacks) {
+        const { signal } = this.#life;
+        /** @type {typeof callbacks.onSuccess} */
+        const onSuccess = (response, stats, _, details) => {
+          const bytes = new Uint8Array(/** @type {ArrayBuffer} */ (response.data));
+          verifier.#verify(signal, /** @type {FragmentLoaderContext} */ (context), bytes).then(
+            () => signal.aborted || callbacks.onSuccess(response, stats, context, details),
+            // After a 502, hls.js tries again, and then another rendition.
+            (error) => signal.aborted || callbacks.onError({ code: 502, text: error.message }, context, details, stats),
+          );
+        };
+        super.load(context, config, { ...callbacks, onSuccess, onProgress: undefined });
+      }
+
+      abort() {
+        this.#life.abort();
+        super.abort();
+      }
+
+      destroy() {
+        this.#life.abort();
+        super.destroy();
+      }
+    }
+
+    const loaders = /** @type {Partial<HlsConfig>} */ (
+      /** @type {unknown} */ ({ pLoader: TokenLoader, fLoader: SegmentLoader })
+    );
+    // Only whole segments are checked, and each of these would have hls.js play something else.
+    return { ...loaders, progressive: false, lowLatencyMode: false, enableInterstitialPlayback: false };
+  }
+
+  /** A playlist may name any host, and no other may be sent the token. @param {string} url */
+  #withToken(url) {
+    if (!url.startsWith(this.#base)) return url;
+    return this.#base + this.#source.tokenPrefix + url.slice(this.#base.length).replace(/^t\/[^/]+\//, "");
+  }
+
+  /**
+   * A segment must be the one for its place in the playlist, whatever its URL says.
+   * @param {AbortSignal} signal
+   * @param {FragmentLoaderContext} context
+   * @param {Uint8Array<ArrayBuffer>} bytes
+   */
+  async #verify(signal, { frag, part, url }, bytes) {
+    if (typeof frag.sn !== "number" || part || frag.encrypted) {
+      const error = new Error("the playlist asks for more than plain, whole segments");
+      this.#options.onRefused?.(describeRefusal(undefined, error));
+      throw error;
+    }
+    const rendition = new URL(url).pathname.split("/").at(-2) ?? "";
+    const video = this.#source.recording ?? /** @type {Channel} */ (this.#source.live);
+    const { verdict } = await video.verify(signal, rendition, frag.sn, async () => bytes);
+    this.#options.onVerified?.(verdict);
+  }
+}
