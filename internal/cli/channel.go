@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
@@ -67,6 +68,9 @@ type channelResult manage.Channel
 
 func (r channelResult) Print(w io.Writer) {
 	lines(w, "Channel", r.Name, "Account", r.Account, "State", r.State, "Ladder", strings.Join(r.Ladder, ","))
+	if !r.StartedAt.IsZero() {
+		lines(w, "Started", r.StartedAt.Format(time.RFC3339))
+	}
 	printSettings(w, manage.Channel(r))
 	securePush, plainPush := r.Push, ""
 	if !strings.HasPrefix(r.Push, "https:") {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -19,6 +21,7 @@ type Settings struct {
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
 	RecordingSettings
+	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
 	PlaybackPolicy *manage.PlaybackPolicy `help:"public, the default, or signed: viewers then need a playback token. Workers still see the video." enum:"public,signed" placeholder:"POLICY"`
 	Limits
@@ -43,6 +46,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		MaxFrameRate:    s.MaxFrameRate,
 		MaxKbps:         s.MaxKbps,
 		Recording:       s.change().Record(),
+		Meta:            (*manage.Meta)(s.Meta).Record(),
 	}
 }
 
@@ -59,6 +63,9 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Most frames a second", orNoCap(r.MaxFrameRate),
 		"Most kbit/s", orNoCap(r.MaxKbps),
 	)
+	if len(r.Meta) > 0 {
+		lines(w, "Meta", r.Meta)
+	}
 }
 
 func orNoCap(most uint32) any {
@@ -66,6 +73,15 @@ func orNoCap(most uint32) any {
 		return "no cap"
 	}
 	return most
+}
+
+type meta manage.Meta
+
+func (m *meta) UnmarshalText(text []byte) error {
+	if json.Unmarshal(text, (*manage.Meta)(m)) != nil {
+		return errors.New(`write a JSON object of strings, such as '{"title": "The news"}'`)
+	}
+	return nil
 }
 
 // pixels is a number, or a width and a height.

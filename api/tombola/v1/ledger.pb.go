@@ -913,7 +913,9 @@ type Activity struct {
 	// Its account is suspended.
 	AccountSuspended bool `protobuf:"varint,6,opt,name=account_suspended,json=accountSuspended,proto3" json:"account_suspended,omitempty"`
 	// Its newest hour on air, whose price over its ms is what it spends.
-	Latest        *Activity_Usage `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
+	Latest *Activity_Usage `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
+	// When it came on air. It is 0 while it is off air.
+	StartedUnixMs uint64 `protobuf:"varint,8,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -995,6 +997,13 @@ func (x *Activity) GetLatest() *Activity_Usage {
 		return x.Latest
 	}
 	return nil
+}
+
+func (x *Activity) GetStartedUnixMs() uint64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
 }
 
 type CreateOperatorRequest struct {
@@ -5925,7 +5934,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
 	"activities\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xce\x02\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xf6\x02\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
@@ -5933,7 +5942,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04gaps\x18\x04 \x01(\rR\x04gaps\x120\n" +
 	"\x05usage\x18\x05 \x03(\v2\x1a.tombola.v1.Activity.UsageR\x05usage\x12+\n" +
 	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x122\n" +
-	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x1aA\n" +
+	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x12&\n" +
+	"\x0fstarted_unix_ms\x18\b \x01(\x04R\rstartedUnixMs\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +

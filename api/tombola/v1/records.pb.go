@@ -1076,8 +1076,10 @@ type ChannelSettings struct {
 	// Viewers need a playback token. Workers still see the video.
 	Private *bool `protobuf:"varint,50,opt,name=private,proto3,oneof" json:"private,omitempty"`
 	// Make each segment in parts of a third of a second.
-	LowLatency    *bool              `protobuf:"varint,60,opt,name=low_latency,json=lowLatency,proto3,oneof" json:"low_latency,omitempty"`
-	Recording     *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
+	LowLatency *bool              `protobuf:"varint,60,opt,name=low_latency,json=lowLatency,proto3,oneof" json:"low_latency,omitempty"`
+	Recording  *RecordingSettings `protobuf:"bytes,45,opt,name=recording,proto3" json:"recording,omitempty"`
+	// The platform's own data: a JSON object of strings, of up to 1,024 bytes.
+	Meta          *string `protobuf:"bytes,70,opt,name=meta,proto3,oneof" json:"meta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1182,13 @@ func (x *ChannelSettings) GetRecording() *RecordingSettings {
 		return x.Recording
 	}
 	return nil
+}
+
+func (x *ChannelSettings) GetMeta() string {
+	if x != nil && x.Meta != nil {
+		return *x.Meta
+	}
+	return ""
 }
 
 type Operator struct {
@@ -2496,7 +2505,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
 	"\vladder_size\x18\x05 \x01(\x04R\n" +
-	"ladderSize\"\xbe\x04\n" +
+	"ladderSize\"\xe0\x04\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -2510,7 +2519,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\aprivate\x182 \x01(\bH\aR\aprivate\x88\x01\x01\x12$\n" +
 	"\vlow_latency\x18< \x01(\bH\bR\n" +
 	"lowLatency\x88\x01\x01\x12;\n" +
-	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecordingB\x10\n" +
+	"\trecording\x18- \x01(\v2\x1d.tombola.v1.RecordingSettingsR\trecording\x12\x17\n" +
+	"\x04meta\x18F \x01(\tH\tR\x04meta\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
@@ -2520,7 +2530,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\t_max_kbpsB\n" +
 	"\n" +
 	"\b_privateB\x0e\n" +
-	"\f_low_latency\"\xca\x01\n" +
+	"\f_low_latencyB\a\n" +
+	"\x05_meta\"\xca\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

@@ -19,6 +19,7 @@ type ChannelChange struct {
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
 
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
+	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
 
 	PlaybackPolicy *manage.PlaybackPolicy `json:"playback_policy,omitempty" enum:"public,signed" doc:"Viewers of a signed channel need a playback token. The workers that transcode it still see its video. The default is public."`
 	Limits
@@ -53,7 +54,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 	settings := c.Limits.record()
 	settings.Private = c.PlaybackPolicy.Private()
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
-	settings.Recording = c.Recording.Record()
+	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
 	return manage.Profiles(rungs), settings, nil
 }
 

@@ -45,6 +45,9 @@ type Channel struct {
 	MaxKbps         uint32 `json:"max_kbps"`
 
 	Recording RecordingSettings `json:"recording"`
+
+	StartedAt time.Time `json:"started_at,omitzero" doc:"When it came on air, while it is live. An encoder that takes over from another keeps it."`
+	Meta      Meta      `json:"meta" doc:"Your own strings. Viewers are never sent them."`
 }
 
 func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) Channel {
@@ -57,6 +60,9 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 		r.State = "suspended"
 	} else if activity.GetOnAir() {
 		r.State = "live"
+		if started := activity.GetStartedUnixMs(); started != 0 {
+			r.StartedAt = time.UnixMilli(int64(started)).UTC()
+		}
 	}
 	for _, p := range c.Ladder {
 		r.Ladder = append(r.Ladder, Rung{p}.String())
@@ -72,7 +78,7 @@ func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
 	r.SourceRendition, r.AudioRendition = s.GetSourceRendition(), s.GetAudioRendition()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
-	r.Recording = describeRecordingSettings(s.GetRecording())
+	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }
 
 // Channels is one page of them.

@@ -1,6 +1,7 @@
 package money
 
 import (
+	"encoding/json"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -10,9 +11,21 @@ import (
 // LeastCheckPercent is the share of jobs that every channel has checked. The size of a bond rests on it.
 const LeastCheckPercent = 5
 
+const maxMetaBytes = 1024
+
 func checkSettings(s *pb.ChannelSettings) error {
 	if p := s.GetCheckPercent(); p != 0 && (p < LeastCheckPercent || p > 100) {
 		return Refuse(Invalid, "the check rate is %d%%; it must be from %d to 100", p, LeastCheckPercent)
+	}
+	return checkMeta(s.GetMeta())
+}
+
+func checkMeta(meta string) error {
+	if len(meta) > maxMetaBytes {
+		return Refuse(Invalid, "meta is %d bytes as JSON; the most is %d", len(meta), maxMetaBytes)
+	}
+	if meta != "" && json.Unmarshal([]byte(meta), new(map[string]string)) != nil {
+		return Refuse(Invalid, "meta must be a JSON object of strings")
 	}
 	return nil
 }
@@ -21,6 +34,9 @@ func checkSettings(s *pb.ChannelSettings) error {
 func (s *state) permitSettings(asked *pb.ChannelSettings) error {
 	if asked != nil && asked.LowLatency != nil && s.format < version6 {
 		return Refuse(Unmet, "low latency needs version %d; finalize the network's upgrade first", version6)
+	}
+	if asked != nil && asked.Meta != nil && s.format < version6 {
+		return Refuse(Unmet, "meta needs version %d; finalize the network's upgrade first", version6)
 	}
 	return s.permitRecording(asked)
 }

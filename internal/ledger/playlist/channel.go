@@ -46,6 +46,7 @@ type channel struct {
 	debuts        []debut // oldest first
 	usage         History
 	unseen        unseenUsage
+	startedUnixMs uint64 // when it last came on air, or 0 if that was before version 6
 	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
 	bar           Bar
 	beganUnderBar bool

@@ -115,7 +115,12 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
 func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
 
 func (m *Machine) start(ch *channel, cmd *start) Result {
-	return m.announceStart(ch, cmd, ch.start)
+	last, wasOnAir := ch.broadcast.Number, ch.hasBroadcast() && ch.sending(m.now)
+	result := m.announceStart(ch, cmd, ch.start)
+	if ch.broadcast.Number != last && !wasOnAir {
+		ch.startedUnixMs = m.date
+	}
+	return result
 }
 
 // announceStart runs a Start by some rule, and makes the notices that follow if it begins a broadcast.

@@ -137,7 +137,7 @@ func (ch *channel) proto() *pb.Channel {
 		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
-		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(),
+		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
 	}
 }
 
@@ -151,7 +151,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
-		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen),
+		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {

@@ -22,6 +22,8 @@ type Summary struct {
 	Ladder []proof.Profile
 	// LostMs is how long the broadcast has been silent, if it timed out and nobody ended it. Otherwise it is 0.
 	LostMs uint64
+	// StartedUnixMs is when it came on air, or 0 if it is off air. A change of encoder keeps it. Only Describe sets it.
+	StartedUnixMs uint64
 }
 
 // Fields implements canon.Value.
@@ -57,7 +59,11 @@ func (m *Machine) Describe(channel string) (Summary, History) {
 	} else if !ch.hasBroadcast() {
 		return Summary{Channel: channel}, ch.usage
 	}
-	return ch.summary(m.now), ch.usage
+	s := ch.summary(m.now)
+	if s.OnAir {
+		s.StartedUnixMs = ch.startedUnixMs
+	}
+	return s, ch.usage
 }
 
 func (ch *channel) summary(now Time) Summary {

@@ -213,6 +213,7 @@ type Channel struct {
 	Uploads         *UploadLog   `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
 	SenderSwitch    *Switch      `protobuf:"bytes,24,opt,name=sender_switch,json=senderSwitch" json:"sender_switch,omitempty"`
 	TakenOver       uint64       `protobuf:"varint,25,opt,name=taken_over,json=takenOver" json:"taken_over,omitempty"`
+	StartedUnixMs   uint64       `protobuf:"varint,26,opt,name=started_unix_ms,json=startedUnixMs" json:"started_unix_ms,omitempty"`
 	Unseen          *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -419,6 +420,13 @@ func (x *Channel) GetSenderSwitch() *Switch {
 func (x *Channel) GetTakenOver() uint64 {
 	if x != nil {
 		return x.TakenOver
+	}
+	return 0
+}
+
+func (x *Channel) GetStartedUnixMs() uint64 {
+	if x != nil {
+		return x.StartedUnixMs
 	}
 	return 0
 }
@@ -957,7 +965,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xf3\a\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\x9b\b\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -986,7 +994,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\auploads\x18\x17 \x01(\v2\x1e.tombola.playlist.v1.UploadLogR\auploads\x12@\n" +
 	"\rsender_switch\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\fsenderSwitch\x12\x1d\n" +
 	"\n" +
-	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x128\n" +
+	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x128\n" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"q\n" +
 	"\vUnseenUsage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
