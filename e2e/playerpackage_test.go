@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// installPackage packs the player from a copy of web/, and installs it in a new project. Its dependencies are there already,
+// installScript packs the player from a copy of web/, and installs it in a new project. Its dependencies are there already,
 // so no registry is asked.
-const installPackage = `set -e
-	mkdir source site site/node_modules
+const installScript = `set -e
+	mkdir -p source site/node_modules
 	cp -r "$WEB"/player "$WEB"/*.json "$WEB"/index.d.ts source
 	ln -s "$WEB"/node_modules source
 	(cd source && npm pack --silent)
@@ -37,21 +37,27 @@ const installPackage = `set -e
 		console.log(JSON.stringify({ imports: Object.fromEntries(names.map((name) => [name, pathOf(name)])) }));
 	END`
 
-// servePlatform serves a page with the package installed, on an origin of its own.
-func servePlatform(t *testing.T, html string) string {
+// serveSite installs the package in the folder "site" of dir, and serves that on an origin of its own.
+func serveSite(t *testing.T, dir string) string {
 	web, err := filepath.Abs("../web")
 	require.NoError(t, err)
-	install := exec.CommandContext(bounded(t), "sh", "-c", installPackage)
-	install.Dir = t.TempDir()
-	install.Env = append(os.Environ(), "WEB="+web, "npm_config_cache="+install.Dir+"/cache", "npm_config_update_notifier=false")
+	install := exec.CommandContext(bounded(t), "sh", "-c", installScript)
+	install.Dir, install.Env = dir, append(os.Environ(), "WEB="+web, "npm_config_cache="+dir+"/cache", "npm_config_update_notifier=false")
 	runProgram(t, install).ok()
-	imports, err := os.ReadFile(install.Dir + "/site/imports.json")
-	require.NoError(t, err)
-	html = `<!doctype html><meta charset="utf-8"><script type="importmap">` + string(imports) + "</script>" + html
-	require.NoError(t, os.WriteFile(install.Dir+"/site/index.html", []byte(html), 0o600))
-	server := httptest.NewServer(http.FileServer(http.Dir(install.Dir + "/site")))
+	server := httptest.NewServer(http.FileServer(http.Dir(dir + "/site")))
 	t.Cleanup(server.Close)
 	return server.URL
+}
+
+// servePlatform serves a platformPage.
+func servePlatform(t *testing.T) string {
+	dir := t.TempDir()
+	address := serveSite(t, dir)
+	imports, err := os.ReadFile(dir + "/site/imports.json")
+	require.NoError(t, err)
+	html := `<!doctype html><meta charset="utf-8"><script type="importmap">` + string(imports) + `</script><script type="module" src="site.js"></script>`
+	require.NoError(t, os.WriteFile(dir+"/site/index.html", []byte(html), 0o600))
+	return address
 }
 
 // A platformPage is testdata/platform/site.ts in either browser.
@@ -84,7 +90,9 @@ func (p platformPage) await(what string, condition func(viewing) bool) (v viewin
 
 func (p platformPage) plays(what string, seconds float64) viewing {
 	p.t.Helper()
-	v := p.await(what, func(v viewing) bool { return v.Played > seconds && v.Verified > 0 && slices.Contains(v.States, "playing") })
+	v := p.await(what, func(v viewing) bool {
+		return v.Played > seconds && v.Verified > 0 && slices.Contains(v.States, "playing")
+	})
 	require.Empty(p.t, slices.Concat(v.Refusals, v.Errors))
 	return v
 }
@@ -97,17 +105,14 @@ func (p platformPage) refuses(reason string) {
 	require.Zero(p.t, v.Verified+v.Buffered)
 }
 
-// The page's own rules would hide a player whose parts they could reach.
-const platformHTML = `<style>#screen, .picture { display: none }</style><script type="module" src="site.js"></script><body>`
-
 func TestThePackageVerifiesOnAnotherOriginInChromium(t *testing.T) {
 	t.Parallel()
-	testPackage(platformPage{t, page{t, openBrowser(t, servePlatform(t, platformHTML))}.eval})
+	testPackage(platformPage{t, page{t, openBrowser(t, servePlatform(t))}.eval})
 }
 
 func TestThePackageVerifiesOnAnotherOriginInFirefox(t *testing.T) {
 	t.Parallel()
-	f := openFirefox(t, servePlatform(t, platformHTML))
+	f := openFirefox(t, servePlatform(t))
 	testPackage(platformPage{t, func(script string) string {
 		var result struct{ Value string }
 		f.call("WebDriver:ExecuteScript", object{"script": fmt.Sprintf("return String(window.eval(%q))", script)}, &result)
