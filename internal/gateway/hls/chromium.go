@@ -77,7 +77,7 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte 
 
 // awaitMore returns a page that lists more than p, or p once the channel has ended or is late.
 func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page {
-	if time.Since(p.burstAt) < burstLasts && len(p.view.Entries) >= playlist.MinEntries {
+	if endsInBurst(p.view.Entries) && len(p.view.Entries) >= playlist.MinEntries {
 		return p // It has enough to fetch, and fails if a reload brings more than three segments.
 	}
 	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, new(p.view.Next()))
@@ -85,4 +85,19 @@ func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page 
 		return p
 	}
 	return h.pages.of(channel, view)
+}
+
+// endsInBurst reports whether two entries were lately listed together, as they are behind one that was late.
+// An entry's Until is a fixed time after it was decided, and it is listed once all before it are.
+func endsInBurst(entries []playlist.Entry) bool {
+	const together = targetSeconds * time.Second / 2
+	var listed, burstEnds playlist.Time
+	for i, entry := range entries {
+		previous := listed
+		listed = max(previous, entry.Until)
+		if i > 0 && listed < previous.Add(together) {
+			burstEnds = listed.Add(burstLasts)
+		}
+	}
+	return listed < burstEnds
 }

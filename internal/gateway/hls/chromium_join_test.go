@@ -8,15 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
-// A gateway times segments by when its viewers read them, so it takes a first read shortly before a listing for a burst.
 func TestChromiumWaitsAtAGatewayThatHasOnlyJustReadTheChannel(t *testing.T) {
-	const symptom = "a reload brought nothing new"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		o := newOrigin()
 		entries := o.entries(0, 3)
@@ -27,6 +21,6 @@ func TestChromiumWaitsAtAGatewayThatHasOnlyJustReadTheChannel(t *testing.T) {
 		o.show(playlist.View{Entries: entries})
 		start := time.Now()
 		require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)
-		require.NotZero(t, time.Since(start), symptom)
+		require.NotZero(t, time.Since(start), "a reload brought nothing new")
 	})
 }

@@ -74,6 +74,7 @@ func TestChromiumDoesNotWaitAfterABurstOfSegments(t *testing.T) {
 		o.show(playlist.View{Entries: entries[:3]})
 		o.get("720p.m3u8")
 		time.Sleep(6 * time.Second)
+		entries[3].Until = entries[5].Until // It was 4 s late.
 		o.show(playlist.View{Entries: entries})
 		start := time.Now()
 		require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)

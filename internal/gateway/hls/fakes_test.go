@@ -105,6 +105,7 @@ func (o *origin) entries(first proof.Position, n int) []playlist.Entry {
 		e := &entries[i]
 		e.Position, e.DurationMs, e.Holders = first+proof.Position(i), 2000, [2]string{"g1", "g2"}
 		e.Time = 1_800_000_000_000 + 2000*uint64(e.Position)
+		e.Until = playlist.Time(e.Time + 14_000)
 		e.Proof = o.keep(content(e.Position, "proof"))
 		for _, p := range proof.DefaultLadder() {
 			data := content(e.Position, p.Name)

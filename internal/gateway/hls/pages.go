@@ -20,8 +20,6 @@ type page struct {
 	read, view *playlist.View
 	// since is when this gateway first saw its last position.
 	since time.Time
-	// burstAt is when it last saw positions come together, as they do behind one that was late.
-	burstAt time.Time
 	// public is the page for a viewer without a token. It is nil while the channel is private.
 	public       *page
 	multivariant [forms]func() []byte
@@ -45,18 +43,6 @@ func newPage(read *playlist.View) *page {
 		p.public = newPage(public)
 	}
 	return p
-}
-
-// follow takes over what the channel's last page knew of its pace.
-func (p *page) follow(last *page) {
-	next, lastNext := p.view.Next(), last.view.Next()
-	p.burstAt = last.burstAt
-	if next > lastNext+1 || next > lastNext && time.Since(last.since) < targetSeconds*time.Second/2 {
-		p.burstAt = p.since
-	}
-	if next == lastNext && p.view.Ended == last.view.Ended {
-		p.since = last.since
-	}
 }
 
 // seenBy leaves out, for a viewer without a token, what was listed before the channel turned public.
@@ -117,8 +103,8 @@ func (c *pages) of(channel string, view *playlist.View) *page {
 		c.young, c.old, c.born = map[string]*page{}, c.young, time.Now()
 	}
 	if last := p; last == nil || last.read != view {
-		if p = newPage(view); last != nil {
-			p.follow(last)
+		if p = newPage(view); last != nil && p.view.Next() == last.view.Next() && p.view.Ended == last.view.Ended {
+			p.since = last.since
 		}
 	}
 	c.young[channel] = p
