@@ -190,6 +190,17 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/gateway/viewers/request.go", Old: "if !a.Public && !r.HasToken() {", New: "if false {"},
 		{File: "internal/gateway/playauth/playauth.go", Old: " && access.Version >= view.Access.Version", New: ""},
 	},
+}, {
+	"P11 a channel has no backup recorder, a loss leaves no gap, and each rendition is stored as the first", "store-down",
+	[]string{
+		"P11, every listed segment reaches a recording", "P11, recordings have each position once, in order",
+		"P11, a recording has the bytes, gaps and times that were listed", "P11, a recording's manifest and proofs verify",
+	},
+	[]mutant.Edit{
+		{File: "internal/ledger/roster/feed.go", Old: "return pb.ChannelFeed_DUTY_BACKUP", New: "return pb.ChannelFeed_DUTY_NONE"},
+		{File: "internal/recorder/plan.go", Old: "p.steps = append(p.steps, s)", New: "if s.entry.Gap != proof.GapLost { p.steps = append(p.steps, s) }"},
+		{File: "internal/recording/draft.go", Old: "locate(r.Hash))", New: "locate(cmp.Or(e.Listing.Renditions[0].Hash, r.Hash)))"},
+	},
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
@@ -216,7 +227,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-		"paid-gaps": "", "fund-drain": "", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
+		"paid-gaps": "", "fund-drain": "", "store-down": "P11", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

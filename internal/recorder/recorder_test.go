@@ -52,6 +52,11 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 		w.store.mu.Unlock()
 		require.Less(t, reads, 3*41+5, "recorders only sweep the store, twice a minute each")
 		w.requireWhole("a")
+		time.Sleep(2 * time.Minute)
+		for _, n := range w.nodes {
+			require.Empty(t, n.Progress(), "a channel that is off air is forgotten")
+			n.shutDown()
+		}
 		require.Equal(t, 3*(600-600/17), w.fetches)
 		require.Zero(t, w.leaderEntries, "the ledger's leader hears of no channel")
 		require.Len(t, w.store.written, w.store.uploads, "no write was in vain")
@@ -65,10 +70,6 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 		require.EqualValues(t, 20*60_000, r.DurationMs)
 		require.Equal(t, r.DurationMs, r.Ended-r.Started)
 		require.InDelta(t, times[len(times)-1].UnixMilli(), r.Written, 1000)
-		time.Sleep(2 * time.Minute)
-		for _, n := range w.nodes {
-			require.Empty(t, n.Progress(), "a channel that is off air is forgotten")
-		}
 		require.Equal(t, map[string]int{r.Manifest.ID: 1}, w.ready)
 	})
 }
@@ -326,6 +327,7 @@ func TestOnlyTheChosenRenditionsAreFetched(t *testing.T) {
 		w.with(func() { w.channel("a").settings.Renditions = &v1.RecordedRenditions{Names: []string{"360p"}} })
 		w.broadcast("a", 10*time.Second)
 		time.Sleep(75 * time.Second)
+		w.nodes[0].shutDown()
 		r := w.recordings("a")[0]
 		require.Equal(t, ladder[1:], r.Ladder)
 		require.Equal(t, []proof.RenditionName{"360p"}, recording.Public(r.entries)[4].Renditions)
