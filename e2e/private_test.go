@@ -99,6 +99,9 @@ func TestPrivateVideoNeedsAValidTokenAtEveryGatewayAndCache(t *testing.T) {
 	}
 	key := api.call(201, `POST /v1/accounts/club/signing-keys {"name": "site"}`)
 	own := signToken(key, object{"sub": id, "exp": inAnHour()})
+	for _, unset := range []string{`""`, "null"} {
+		api.call(422, `POST /v1/playback-tokens {"channel": "club", "seconds": 600, "recording": `+unset+`}`)
+	}
 	issued := api.call(201, `POST /v1/playback-tokens {"channel": "club", "seconds": 600}`)
 	require.Contains(t, issued["playlist_url"], with(issued["token"])+"index.m3u8")
 	files := laterFiles(gateway, with(own))

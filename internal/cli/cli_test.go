@@ -44,6 +44,7 @@ func TestMistakesInFlagsAreNamed(t *testing.T) {
 		"account create a --owner 12":                 "hex digits",
 		"channel create a --ladder 720p":              "NAME:HEIGHT:KBPS",
 		"channel create a":                            "--account",
+		"playback token a --recording=":               "--recording is empty",
 		"channel set a":                               "name a setting",
 		"network init --dir n --ledger a":             "host:port",
 		"network init --dir n --ledger a:1,a:1":       "twice",

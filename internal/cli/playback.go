@@ -18,9 +18,9 @@ type playbackCommands struct {
 }
 
 type playbackToken struct {
-	Channel   name   `arg:"" help:"The channel."`
-	Seconds   uint32 `help:"How long it lasts." default:"3600" placeholder:"N"`
-	Recording string `help:"Open only this recording of the channel." placeholder:"ID"`
+	Channel   name    `arg:"" help:"The channel."`
+	Seconds   uint32  `help:"How long it lasts." default:"3600" placeholder:"N"`
+	Recording *string `help:"Open only this recording of the channel." placeholder:"ID"`
 	Owned
 }
 
@@ -31,8 +31,14 @@ func (r playbackTokenResult) Print(w io.Writer) {
 }
 
 func (c playbackToken) Run(ctx context.Context, w io.Writer) error {
+	request := &tombolav1.CreatePlaybackTokenRequest{Channel: string(c.Channel), Seconds: c.Seconds}
+	if c.Recording != nil {
+		if *c.Recording == "" {
+			return misuse("--recording is empty; leave it out to open the whole channel")
+		}
+		request.Recording = *c.Recording
+	}
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
-		request := &tombolav1.CreatePlaybackTokenRequest{Channel: string(c.Channel), Recording: c.Recording, Seconds: c.Seconds}
 		token, err := ledger.NewPlaybackToken(ctx, string(c.Account), request)
 		return c.printOrFail(w, playbackTokenResult(token), err)
 	})

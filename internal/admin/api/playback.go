@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 )
 
 type newSigningKey struct {
@@ -18,9 +19,9 @@ type signingKeyPath struct {
 }
 
 type newPlaybackToken struct {
-	Channel   name   `json:"channel"`
-	Recording string `json:"recording,omitempty" maxLength:"100" doc:"Open only this recording. Without it, the token opens the live channel and all of its recordings."`
-	Seconds   uint32 `json:"seconds" minimum:"1" maximum:"2592000" doc:"How long it lasts. Playback stops then, unless the player is given another."`
+	Channel   name                     `json:"channel"`
+	Recording playtoken.RecordingClaim `json:"recording,omitempty" maxLength:"100" doc:"Open only this recording. Without it, the token opens the live channel and all of its recordings."`
+	Seconds   uint32                   `json:"seconds" minimum:"1" maximum:"2592000" doc:"How long it lasts. Playback stops then, unless the player is given another."`
 }
 
 func (s *Server) routePlayback() {
@@ -50,7 +51,7 @@ func (s *Server) routePlayback() {
 		})
 	route(s, call{"createPlaybackToken", "POST /v1/playback-tokens", ScopeChannels, "Make a token that lets a viewer watch a private channel", http.StatusCreated},
 		func(ctx context.Context, token Token, in *body[newPlaybackToken]) (manage.PlaybackToken, error) {
-			request := &pb.CreatePlaybackTokenRequest{Channel: string(in.Body.Channel), Recording: in.Body.Recording, Seconds: in.Body.Seconds}
+			request := &pb.CreatePlaybackTokenRequest{Channel: string(in.Body.Channel), Recording: string(in.Body.Recording), Seconds: in.Body.Seconds}
 			return s.admin.NewPlaybackToken(ctx, token.Account, request)
 		})
 }

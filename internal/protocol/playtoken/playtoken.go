@@ -27,13 +27,14 @@ func (g Grant) Covers(wanted Grant) bool {
 
 type claims struct {
 	jwt.RegisteredClaims
-	Recording recordingClaim `json:"recording,omitempty"`
+	Recording RecordingClaim `json:"recording,omitempty"`
 }
 
-// A recordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
-type recordingClaim string
+// A RecordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
+type RecordingClaim string
 
-func (c *recordingClaim) UnmarshalJSON(text []byte) error {
+// UnmarshalJSON refuses all but text that is not empty.
+func (c *RecordingClaim) UnmarshalJSON(text []byte) error {
 	if json.Unmarshal(text, (*string)(c)) != nil || *c == "" {
 		return ErrNoRecording
 	}
@@ -43,7 +44,7 @@ func (c *recordingClaim) UnmarshalJSON(text []byte) error {
 // Sign returns a token. The key is the text of the secret itself.
 func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) {
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{
-		jwt.RegisteredClaims{Subject: grant.PlaybackID, ExpiresAt: jwt.NewNumericDate(expires)}, recordingClaim(grant.Recording),
+		jwt.RegisteredClaims{Subject: grant.PlaybackID, ExpiresAt: jwt.NewNumericDate(expires)}, RecordingClaim(grant.Recording),
 	})
 	token.Header["kid"] = keyID
 	return token.SignedString([]byte(secret))
