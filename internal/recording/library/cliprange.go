@@ -35,9 +35,9 @@ func (r ClipRequest) rangeMs(durationMs uint64) (startMs, endMs uint64, _ error)
 	length := float64(durationMs) / 1000
 	place := func(seconds float64) float64 {
 		if seconds < 0 {
-			return math.Round(1000*(seconds+length)) / 1000
+			seconds += length
 		}
-		return seconds
+		return math.Round(1000*seconds) / 1000
 	}
 	start, end := place(r.Start), length
 	if r.End != nil {

@@ -53,6 +53,8 @@ func TestAClipHasTheSegmentsThatItsRangeTouches(t *testing.T) {
 		{start: -521, end: new(1.0), refusal: "outside"},
 		{start: 519, end: new(1e300), refusal: "outside"},
 		{start: 3, end: new(3.0), refusal: "end after it starts"},
+		{start: 0, end: new(0.0001), refusal: "end after it starts"},
+		{start: 519.9999, refusal: "outside"},
 		{start: 0, refusal: "300 s at most"},
 		{start: 10, end: new(20.0), refusal: "only gaps"},
 	} {
