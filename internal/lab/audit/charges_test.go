@@ -67,6 +67,13 @@ func TestWhoBearsAPrize(t *testing.T) {
 			w.work(other, 2*sec, w.right)
 			return func() { stop.Ended = 5 * sec }
 		}},
+		{"a killed gateway charges what its successor listed while it started", []rule{chargedForCause}, func(w *world) mend {
+			w.book.Charge, w.first.Received = tombolav1.Book_CHARGE_CHARGED, 3*sec
+			w.drop(w.reply)
+			kill := w.fault("kill", "gateway-1", 100*ms, 2900*ms)
+			w.work(other, 2*sec, w.right)
+			return func() { kill.Do = "stop" }
+		}},
 		{"a refund is overdue", []rule{refundedOnce}, func(w *world) mend {
 			w.book.Charge, w.ledger.Round = tombolav1.Book_CHARGE_OPEN, 35
 			return func() { w.ledger.Round = 34 }

@@ -134,8 +134,14 @@ func (a *audit) sameIncarnation(x, y *attempt) bool {
 
 // mayBeSameIncarnation is false only if two attempts surely came from two processes. A gateway that is told to stop goes on
 // working for a while, and its successor works before the lab has seen it ready, so an attempt during a death can be either's.
+// But one that is killed sends nothing more.
 func (a *audit) mayBeSameIncarnation(x, y *attempt) bool {
-	return x.Gateway == y.Gateway && !slices.ContainsFunc(a.spans(a.run.Gateways[x.Gateway], deaths...), func(death span) bool {
+	gateway := a.run.Gateways[x.Gateway]
+	dying := a.spans(gateway, deaths...)
+	for _, kill := range a.spans(gateway, "kill") {
+		dying = append(dying, span{kill.began, kill.began + transit})
+	}
+	return x.Gateway == y.Gateway && !slices.ContainsFunc(dying, func(death span) bool {
 		return a.before(min(x.At, y.At), death.began) && a.before(death.ended, max(x.At, y.At))
 	})
 }
