@@ -70,6 +70,7 @@ func TestNodesOfTwoReleasesWorkTogetherUntilTheVersionIsRaised(t *testing.T) {
 		require.Equal(t, nextversion.Release, node.Release, node.Name)
 	}
 	require.Contains(t, tombola(t, "version").ok(), "tombola "+summary.Workers[len(summary.Workers)-1].Release+" ")
+	require.Contains(t, runProgram(t, exec.CommandContext(bounded(t), next, "version", "--json")).ok(), `"version": "`+nextversion.Release+`"`)
 	require.Contains(t, n.tombola("status").ok(), "An upgrade is under way: 6 of 6 nodes")
 	require.False(t, hasLogged(n.Ledgers[0], "of the next version"))
 
