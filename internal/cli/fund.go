@@ -26,6 +26,7 @@ func (r fundResult) Print(w io.Writer) {
 	l := r.Limits
 	lines(w, "Balance", r.Balance, "Owed", describeOwed(r.Owed, r.Unapproved), "Advanced", r.Advanced,
 		"Funded in all", r.Funded, "From forfeits", r.Forfeits, "Repaid", r.Repaid, "Denied", r.Denied, "Withdrawn", r.Withdrawn,
+		"Pledges sold", unlessZero(r.PledgesSold), "Pledges won", unlessZero(r.PledgesWon),
 		"Without approval", fmt.Sprintf("%d plus %d%% of an account's charges, at a rate of up to %d", *l.Allowance, *l.SharePercent, *l.MaxRate),
 		"Largest advance", *l.MaxAdvance)
 }

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// funded + forfeits = balance + repaid + advanced + withdrawn.
+// funded + forfeits + pledges_won = balance + repaid + advanced + pledges_sold + withdrawn.
 type Fund struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Balance uint64                 `protobuf:"varint,1,opt,name=balance,proto3" json:"balance,omitempty"`
@@ -37,6 +37,8 @@ type Fund struct {
 	Unapproved    uint64      `protobuf:"varint,7,opt,name=unapproved,proto3" json:"unapproved,omitempty"`
 	Denied        uint64      `protobuf:"varint,8,opt,name=denied,proto3" json:"denied,omitempty"`
 	Advanced      uint64      `protobuf:"varint,9,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	PledgesSold   uint64      `protobuf:"varint,11,opt,name=pledges_sold,json=pledgesSold,proto3" json:"pledges_sold,omitempty"`
+	PledgesWon    uint64      `protobuf:"varint,12,opt,name=pledges_won,json=pledgesWon,proto3" json:"pledges_won,omitempty"`
 	Limits        *FundLimits `protobuf:"bytes,10,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -135,6 +137,20 @@ func (x *Fund) GetAdvanced() uint64 {
 	return 0
 }
 
+func (x *Fund) GetPledgesSold() uint64 {
+	if x != nil {
+		return x.PledgesSold
+	}
+	return 0
+}
+
+func (x *Fund) GetPledgesWon() uint64 {
+	if x != nil {
+		return x.PledgesWon
+	}
+	return 0
+}
+
 func (x *Fund) GetLimits() *FundLimits {
 	if x != nil {
 		return x.Limits
@@ -151,7 +167,7 @@ type FundLimits struct {
 	// An account's refunds may add up to the allowance, plus this share of what it has been charged.
 	SharePercent *uint32 `protobuf:"varint,2,opt,name=share_percent,json=sharePercent,proto3,oneof" json:"share_percent,omitempty"`
 	Allowance    *uint64 `protobuf:"varint,3,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
-	// The most that a dry account may be advanced, to pay for results that were handed in late.
+	// The most that a dry account may be advanced with no pledge, to pay for results that were handed in late.
 	MaxAdvance    *uint64 `protobuf:"varint,4,opt,name=max_advance,json=maxAdvance,proto3,oneof" json:"max_advance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -455,7 +471,7 @@ var File_tombola_v1_fund_proto protoreflect.FileDescriptor
 const file_tombola_v1_fund_proto_rawDesc = "" +
 	"\n" +
 	"\x15tombola/v1/fund.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xa2\x02\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xe6\x02\n" +
 	"\x04Fund\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x16\n" +
 	"\x06funded\x18\x02 \x01(\x04R\x06funded\x12\x1c\n" +
@@ -467,7 +483,10 @@ const file_tombola_v1_fund_proto_rawDesc = "" +
 	"unapproved\x18\a \x01(\x04R\n" +
 	"unapproved\x12\x16\n" +
 	"\x06denied\x18\b \x01(\x04R\x06denied\x12\x1a\n" +
-	"\badvanced\x18\t \x01(\x04R\badvanced\x12.\n" +
+	"\badvanced\x18\t \x01(\x04R\badvanced\x12!\n" +
+	"\fpledges_sold\x18\v \x01(\x04R\vpledgesSold\x12\x1f\n" +
+	"\vpledges_won\x18\f \x01(\x04R\n" +
+	"pledgesWon\x12.\n" +
 	"\x06limits\x18\n" +
 	" \x01(\v2\x16.tombola.v1.FundLimitsR\x06limits\"\xdc\x01\n" +
 	"\n" +

@@ -4682,8 +4682,11 @@ type BuyBooksRequest_Order struct {
 	Most  uint64 `protobuf:"varint,5,opt,name=most,proto3" json:"most,omitempty"`
 	// The round of the draw. It must lie ahead, by at most book_rounds.
 	Draw uint64 `protobuf:"varint,6,opt,name=draw,proto3" json:"draw,omitempty"`
-	// If set, the book is for a result that this worker handed in late. The fund then advances what the account lacks of least.
-	LateWorker    []byte `protobuf:"bytes,7,opt,name=late_worker,json=lateWorker,proto3" json:"late_worker,omitempty"`
+	// If set, the book is for a result that this worker handed in late, and the ledger was out of reach when its tickets were to be pledged.
+	// The fund may then advance with no pledge.
+	LateWorker []byte `protobuf:"bytes,7,opt,name=late_worker,json=lateWorker,proto3" json:"late_worker,omitempty"`
+	// Slices of this run's undrawn books for the account, which are void or about to be. The fund takes them for what the account lacks of least.
+	Pledges       []*Stub `protobuf:"bytes,8,rep,name=pledges,proto3" json:"pledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4763,6 +4766,13 @@ func (x *BuyBooksRequest_Order) GetDraw() uint64 {
 func (x *BuyBooksRequest_Order) GetLateWorker() []byte {
 	if x != nil {
 		return x.LateWorker
+	}
+	return nil
+}
+
+func (x *BuyBooksRequest_Order) GetPledges() []*Stub {
+	if x != nil {
+		return x.Pledges
 	}
 	return nil
 }
@@ -6065,10 +6075,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
 	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\x123\n" +
 	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
-	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\x87\x02\n" +
+	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\xb3\x02\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
-	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa6\x01\n" +
+	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xd2\x01\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -6077,7 +6087,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04most\x18\x05 \x01(\x04R\x04most\x12\x12\n" +
 	"\x04draw\x18\x06 \x01(\x04R\x04draw\x12\x1f\n" +
 	"\vlate_worker\x18\a \x01(\fR\n" +
-	"lateWorker\"\xbf\x01\n" +
+	"lateWorker\x12*\n" +
+	"\apledges\x18\b \x03(\v2\x10.tombola.v1.StubR\apledges\"\xbf\x01\n" +
 	"\x10BuyBooksResponse\x127\n" +
 	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1ar\n" +
 	"\x04Sale\x12\x12\n" +
@@ -6588,110 +6599,111 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	98,  // 88: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
 	82,  // 89: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
 	83,  // 90: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	102, // 91: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	103, // 92: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	85,  // 93: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	87,  // 94: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	92,  // 95: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	100, // 96: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	35,  // 97: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	94,  // 98: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	76,  // 99: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	103, // 100: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	51,  // 101: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	54,  // 102: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 103: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 104: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 105: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 106: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 107: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 108: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 109: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 110: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	104, // 111: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	105, // 112: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	106, // 113: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 114: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 115: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 116: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 117: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 118: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 119: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 120: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 121: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 122: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 123: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 124: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 125: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 126: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	107, // 127: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	28,  // 128: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	29,  // 129: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	31,  // 130: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	33,  // 131: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	36,  // 132: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	38,  // 133: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	40,  // 134: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	42,  // 135: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	43,  // 136: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	98,  // 137: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 138: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	46,  // 139: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	44,  // 140: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	47,  // 141: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	59,  // 142: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	60,  // 143: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	48,  // 144: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	55,  // 145: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	108, // 146: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	85,  // 147: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	85,  // 148: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	85,  // 149: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	85,  // 150: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	85,  // 151: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	85,  // 152: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 153: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	109, // 154: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	101, // 155: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	85,  // 156: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	87,  // 157: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	87,  // 158: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 159: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	90,  // 160: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	90,  // 161: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 162: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	90,  // 163: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	91,  // 164: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	91,  // 165: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 166: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	110, // 167: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	94,  // 168: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	94,  // 169: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 170: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	107, // 171: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 172: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 173: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 174: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 175: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 176: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 177: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	92,  // 178: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	92,  // 179: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	98,  // 180: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 181: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 182: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 183: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 184: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	61,  // 185: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	61,  // 186: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	49,  // 187: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	56,  // 188: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	111, // 189: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	147, // [147:190] is the sub-list for method output_type
-	104, // [104:147] is the sub-list for method input_type
-	104, // [104:104] is the sub-list for extension type_name
-	104, // [104:104] is the sub-list for extension extendee
-	0,   // [0:104] is the sub-list for field type_name
+	35,  // 91: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	102, // 92: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	103, // 93: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	85,  // 94: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	87,  // 95: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	92,  // 96: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	100, // 97: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	35,  // 98: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	94,  // 99: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	76,  // 100: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	103, // 101: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	51,  // 102: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	54,  // 103: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	44,  // 104: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 105: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 106: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 107: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 108: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 109: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 110: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 111: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	104, // 112: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	105, // 113: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	106, // 114: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 115: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 116: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 117: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 118: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 119: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 120: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 121: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 122: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 123: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 124: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 125: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 126: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 127: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	107, // 128: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	28,  // 129: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	29,  // 130: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	31,  // 131: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	33,  // 132: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	36,  // 133: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	38,  // 134: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	40,  // 135: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	42,  // 136: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	43,  // 137: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	98,  // 138: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 139: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	46,  // 140: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	44,  // 141: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	47,  // 142: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	59,  // 143: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	60,  // 144: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	48,  // 145: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	55,  // 146: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	108, // 147: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	85,  // 148: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	85,  // 149: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	85,  // 150: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	85,  // 151: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	85,  // 152: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	85,  // 153: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 154: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	109, // 155: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	101, // 156: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	85,  // 157: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	87,  // 158: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	87,  // 159: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 160: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	90,  // 161: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	90,  // 162: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 163: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	90,  // 164: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	91,  // 165: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	91,  // 166: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 167: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	110, // 168: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	94,  // 169: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	94,  // 170: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	27,  // 171: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	107, // 172: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	30,  // 173: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	32,  // 174: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	34,  // 175: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	37,  // 176: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	39,  // 177: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	41,  // 178: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	92,  // 179: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	92,  // 180: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	98,  // 181: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 182: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	45,  // 183: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	45,  // 184: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	45,  // 185: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	61,  // 186: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	61,  // 187: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	49,  // 188: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	56,  // 189: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	111, // 190: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	148, // [148:191] is the sub-list for method output_type
+	105, // [105:148] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

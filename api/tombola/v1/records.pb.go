@@ -83,7 +83,7 @@ const (
 	// The prize is in escrow.
 	Book_STATE_ESCROWED Book_State = 1
 	Book_STATE_PAID     Book_State = 2
-	// The prize went back to the account.
+	// The prize went back to the account, or to the fund if a pledge won.
 	Book_STATE_RETURNED Book_State = 3
 )
 
@@ -395,7 +395,7 @@ type Account struct {
 	Escrow  uint64 `protobuf:"varint,6,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// Waiting out the unlock period.
 	Unlocking uint64 `protobuf:"varint,7,opt,name=unlocking,proto3" json:"unlocking,omitempty"`
-	// Lifetime totals: funded + refunded + repaid + advanced + debt = deposit + reserve + escrow + unlocking + paid + withdrawn.
+	// Lifetime totals: funded + refunded + repaid + advanced + pledges_sold + debt = deposit + reserve + escrow + unlocking + paid + pledges_won + withdrawn.
 	Funded    uint64 `protobuf:"varint,8,opt,name=funded,proto3" json:"funded,omitempty"`
 	Paid      uint64 `protobuf:"varint,9,opt,name=paid,proto3" json:"paid,omitempty"`
 	Refunded  uint64 `protobuf:"varint,10,opt,name=refunded,proto3" json:"refunded,omitempty"`
@@ -429,6 +429,9 @@ type Account struct {
 	Trusted bool `protobuf:"varint,66,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// What the fund lent it, while it was dry, for results that were handed in late. It is taken from the next money in its deposit.
 	Advanced uint64 `protobuf:"varint,67,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	// What the fund has paid for its pledged slices, and the prizes that those have won for the fund.
+	PledgesSold uint64 `protobuf:"varint,68,opt,name=pledges_sold,json=pledgesSold,proto3" json:"pledges_sold,omitempty"`
+	PledgesWon  uint64 `protobuf:"varint,69,opt,name=pledges_won,json=pledgesWon,proto3" json:"pledges_won,omitempty"`
 	// The oldest first.
 	FormerOwners []*FormerOwner `protobuf:"bytes,70,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
 	// Those that are not revoked, oldest first.
@@ -647,6 +650,20 @@ func (x *Account) GetTrusted() bool {
 func (x *Account) GetAdvanced() uint64 {
 	if x != nil {
 		return x.Advanced
+	}
+	return 0
+}
+
+func (x *Account) GetPledgesSold() uint64 {
+	if x != nil {
+		return x.PledgesSold
+	}
+	return 0
+}
+
+func (x *Account) GetPledgesWon() uint64 {
+	if x != nil {
+		return x.PledgesWon
 	}
 	return 0
 }
@@ -1746,8 +1763,10 @@ type Book struct {
 	// The seed of its draw, if a convict won it or a restore delayed it. Such a book can outlast the ledger's list of seeds.
 	Seed []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
 	// It is drawn, but is not paid out until its gateway has reported the last of its voids.
-	AwaitsVoids   bool        `protobuf:"varint,13,opt,name=awaits_voids,json=awaitsVoids,proto3" json:"awaits_voids,omitempty"`
-	Charge        Book_Charge `protobuf:"varint,60,opt,name=charge,proto3,enum=tombola.v1.Book_Charge" json:"charge,omitempty"`
+	AwaitsVoids bool        `protobuf:"varint,13,opt,name=awaits_voids,json=awaitsVoids,proto3" json:"awaits_voids,omitempty"`
+	Charge      Book_Charge `protobuf:"varint,60,opt,name=charge,proto3,enum=tombola.v1.Book_Charge" json:"charge,omitempty"`
+	// Slices that stand for advances, until the book is paid out. The fund then buys those that are void.
+	Pledges       []*Slice `protobuf:"bytes,61,rep,name=pledges,proto3" json:"pledges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1878,6 +1897,13 @@ func (x *Book) GetCharge() Book_Charge {
 		return x.Charge
 	}
 	return Book_CHARGE_UNSPECIFIED
+}
+
+func (x *Book) GetPledges() []*Slice {
+	if x != nil {
+		return x.Pledges
+	}
+	return nil
 }
 
 // A Payment is the receipt for a win.
@@ -2431,7 +2457,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xf0\x06\n" +
+	"holdRounds\"\xb4\a\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2461,7 +2487,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0fowed_to_reserve\x18@ \x01(\x04R\rowedToReserve\x12,\n" +
 	"\x12approved_by_limits\x18A \x01(\x04R\x10approvedByLimits\x12\x18\n" +
 	"\atrusted\x18B \x01(\bR\atrusted\x12\x1a\n" +
-	"\badvanced\x18C \x01(\x04R\badvanced\x12<\n" +
+	"\badvanced\x18C \x01(\x04R\badvanced\x12!\n" +
+	"\fpledges_sold\x18D \x01(\x04R\vpledgesSold\x12\x1f\n" +
+	"\vpledges_won\x18E \x01(\x04R\n" +
+	"pledgesWon\x12<\n" +
 	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\x129\n" +
 	"\fsigning_keys\x18P \x03(\v2\x16.tombola.v1.SigningKeyR\vsigningKeys\x12-\n" +
 	"\x12revocation_version\x18Q \x01(\x04R\x11revocationVersion\"\x82\x01\n" +
@@ -2585,7 +2614,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xfa\x04\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa7\x05\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -2602,7 +2631,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"void_total\x18\v \x01(\x04R\tvoidTotal\x12\x12\n" +
 	"\x04seed\x18\f \x01(\fR\x04seed\x12!\n" +
 	"\fawaits_voids\x18\r \x01(\bR\vawaitsVoids\x12/\n" +
-	"\x06charge\x18< \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\"V\n" +
+	"\x06charge\x18< \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\x12+\n" +
+	"\apledges\x18= \x03(\v2\x11.tombola.v1.SliceR\apledges\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +
@@ -2729,14 +2759,15 @@ var file_tombola_v1_records_proto_depIdxs = []int32{
 	1,  // 9: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
 	18, // 10: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
 	2,  // 11: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	23, // 12: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	21, // 13: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 14: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 12: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	23, // 13: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	21, // 14: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 15: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }

@@ -10,27 +10,31 @@ import (
 
 // An Account is one as users see it.
 type Account struct {
-	Name       string        `json:"name"`
-	State      string        `json:"state" enum:"active,suspended,deleted"`
-	Owner      string        `json:"owner" doc:"The owner's public key."`
-	RateCap    uint32        `json:"rate_cap"`
-	Deposit    uint64        `json:"deposit"`
-	Reserve    uint64        `json:"reserve"`
-	Escrow     uint64        `json:"escrow"`
-	Unlocking  uint64        `json:"unlocking"`
-	Funded     uint64        `json:"funded"`
-	Paid       uint64        `json:"paid"`
-	Refunded   uint64        `json:"refunded"`
-	Repaid     uint64        `json:"repaid" doc:"Prizes that paid for nothing listed, which the network's fund has given back."`
-	Owed       uint64        `json:"owed" doc:"Such prizes that it has yet to give back. They cannot be spent."`
-	Unapproved uint64        `json:"unapproved" doc:"The part of owed that waits for staff's approval."`
-	Denied     uint64        `json:"denied" doc:"Refunds that staff have denied."`
-	Trusted    bool          `json:"trusted" doc:"Its refunds need no approval."`
-	Advanced   uint64        `json:"advanced" doc:"What the fund lent it, while it was dry, for results that were handed in late. It is taken from its next deposit."`
-	Withdrawn  uint64        `json:"withdrawn"`
-	Debt       uint64        `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
-	Frozen     uint64        `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
-	Limits     AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
+	Name       string `json:"name"`
+	State      string `json:"state" enum:"active,suspended,deleted"`
+	Owner      string `json:"owner" doc:"The owner's public key."`
+	RateCap    uint32 `json:"rate_cap"`
+	Deposit    uint64 `json:"deposit"`
+	Reserve    uint64 `json:"reserve"`
+	Escrow     uint64 `json:"escrow"`
+	Unlocking  uint64 `json:"unlocking"`
+	Funded     uint64 `json:"funded"`
+	Paid       uint64 `json:"paid"`
+	Refunded   uint64 `json:"refunded"`
+	Repaid     uint64 `json:"repaid" doc:"Prizes that paid for nothing listed, which the network's fund has given back."`
+	Owed       uint64 `json:"owed" doc:"Such prizes that it has yet to give back. They cannot be spent."`
+	Unapproved uint64 `json:"unapproved" doc:"The part of owed that waits for staff's approval."`
+	Denied     uint64 `json:"denied" doc:"Refunds that staff have denied."`
+	Trusted    bool   `json:"trusted" doc:"Its refunds need no approval."`
+	Advanced   uint64 `json:"advanced" doc:"What the fund lent it, while it was dry, for results that were handed in late. It is taken from its next deposit."`
+
+	PledgesSold uint64 `json:"pledges_sold" doc:"What the fund paid for void tickets that were pledged for advances."`
+	PledgesWon  uint64 `json:"pledges_won" doc:"The prizes that those tickets won for the fund."`
+
+	Withdrawn uint64        `json:"withdrawn"`
+	Debt      uint64        `json:"debt,omitempty" doc:"What it spent before a restore that the restored ledger could not cover. It is taken from all that comes in."`
+	Frozen    uint64        `json:"frozen,omitempty" doc:"What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing."`
+	Limits    AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
 
 	FormerOwners []FormerOwner `json:"former_owners,omitempty" doc:"The keys that staff have replaced, the oldest first."`
 }
@@ -65,6 +69,7 @@ func describeAccount(a *pb.Account) Account {
 		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
 		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt, Frozen: a.Frozen,
 		Repaid: a.Repaid, Owed: a.Owed, Unapproved: a.Unapproved, Denied: a.Denied, Trusted: a.Trusted, Advanced: a.Advanced,
+		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon,
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
 	for _, o := range a.FormerOwners {

@@ -18,6 +18,9 @@ type Fund struct {
 	Denied     uint64     `json:"denied"`
 	Advanced   uint64     `json:"advanced" doc:"Lent to dry accounts, to pay for results that were handed in late."`
 	Limits     FundLimits `json:"limits" doc:"What an account gets without approval, unless it is trusted."`
+
+	PledgesSold uint64 `json:"pledges_sold" doc:"What the fund paid for void tickets that were pledged for advances."`
+	PledgesWon  uint64 `json:"pledges_won" doc:"The prizes that those tickets won for the fund."`
 }
 
 // FundLimits are as in the ledger's FundLimits. A change names only those that it sets.
@@ -25,7 +28,7 @@ type FundLimits struct {
 	MaxRate      *uint32 `json:"max_rate,omitempty" maximum:"4294967295" doc:"A prize is repaid as if its worker had asked at most this rate." help:"Repay a prize as if its worker had asked at most this rate." placeholder:"N"`
 	SharePercent *uint32 `json:"share_percent,omitempty" maximum:"100" doc:"An account's refunds may reach this share of its charges, plus the allowance." help:"Let an account's refunds reach this share of its charges, plus the allowance." placeholder:"N"`
 	Allowance    *uint64 `json:"allowance,omitempty" maximum:"4611686018427387904" help:"The refunds that an account may have beyond its share." placeholder:"N"`
-	MaxAdvance   *uint64 `json:"max_advance,omitempty" maximum:"4611686018427387904" doc:"The most that is lent to one dry account." help:"The most that is lent to one dry account." placeholder:"N"`
+	MaxAdvance   *uint64 `json:"max_advance,omitempty" maximum:"4611686018427387904" doc:"The most that is lent to one dry account with no pledge, after the ledger was out of reach." help:"The most that is lent to one dry account with no pledge." placeholder:"N"`
 }
 
 // Record returns the limits as the ledger takes them.
@@ -41,7 +44,7 @@ func DescribeFund(f *pb.Fund, err error) (Fund, error) {
 	l := f.Limits
 	return Fund{
 		Balance: f.Balance, Funded: f.Funded, Withdrawn: f.Withdrawn, Forfeits: f.Forfeits, Repaid: f.Repaid,
-		Owed: f.Owed, Unapproved: f.Unapproved, Denied: f.Denied, Advanced: f.Advanced,
+		Owed: f.Owed, Unapproved: f.Unapproved, Denied: f.Denied, Advanced: f.Advanced, PledgesSold: f.PledgesSold, PledgesWon: f.PledgesWon,
 		Limits: FundLimits{l.MaxRate, l.SharePercent, l.Allowance, l.MaxAdvance},
 	}, nil
 }

@@ -12,13 +12,40 @@ import (
 // voidRounds is how long before its draw a ticket must be made void, so that a report tells the ledger in time.
 const voidRounds = ticket.WorkerMargin + 1
 
+// slowPurchase is how long the ledger may take to sell books before that counts as the network's trouble.
+const slowPurchase = time.Second
+
 // A cover keeps a debt's price in escrow, as a book of its own. Nothing else can spend that, and all of it goes back if the debt lapses.
 // A slice of a shared book would not do, since a void comes back only by the luck of the draw.
 type cover struct {
 	work.Debt
 	pool
-	// earned says that its result has come, so the network's fund may advance what the account lacks.
+	// earned says that its result has come.
 	earned bool
+	// delayed says that the ledger has failed or been slow since its last book, so its pledges may have missed their draw.
+	// refused says that an order for it has come to nothing since then. Trouble after that is not why it has no book.
+	delayed, refused bool
+}
+
+// pledges returns the slices that are void once the cover has its next book. The network's fund takes them for what the account lacks.
+func (c *cover) pledges() []*v1.Stub {
+	if len(c.books) > 0 {
+		return []*v1.Stub{{Book: c.books[0].ID[:], Size: uint64(c.Price)}}
+	}
+	var pledges []*v1.Stub
+	for _, t := range []ticket.Ticket{c.First, c.Extra} {
+		if t.Size > 0 {
+			pledges = append(pledges, &v1.Stub{Book: t.Book[:], Offset: uint64(t.Offset), Size: uint64(t.Size)})
+		}
+	}
+	return pledges
+}
+
+// delayCovers follows a purchase that failed, or took over slowPurchase.
+func (p *Payer) delayCovers() {
+	for _, c := range p.covers {
+		c.delayed = c.delayed || !c.refused
+	}
 }
 
 // SetAside covers these debts, and no others.
@@ -73,8 +100,9 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 		}
 		order := &v1.BuyBooksRequest_Order{
 			Id: p.newID(), Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
+			Pledges: c.pledges(),
 		}
-		if c.earned {
+		if c.earned && c.delayed {
 			order.LateWorker = c.First.Worker[:]
 		}
 		covers, orders = append(covers, c), append(orders, order)
@@ -86,10 +114,11 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
 	bought, ok := p.bought(sale)
 	if !ok {
-		c.refusedAt = time.Now()
+		c.refusedAt, c.refused = time.Now(), true
 		return
 	}
 	p.closePool(&c.pool, true)
+	c.delayed, c.refused = false, false
 	c.books = append(c.books, p.open(bought, 1, c.Account, sale))
 	p.closePool(&c.pool, p.stopping || p.covers[c.Debt] != c)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -78,17 +79,59 @@ func TestATicketWaitsForItsCoverOnlyUntilItsDrawIsNear(t *testing.T) {
 	require.True(t, s.MayVoid(debt, s.round+voidRounds))
 }
 
-func TestTheFundIsAskedOnlyForAResultThatHasCome(t *testing.T) {
+func TestADryAccountPledgesItsVoidTicketsAndThenEachCover(t *testing.T) {
+	s, d := newShop(0), debt
+	s.networkFund = 1e9
+	d.First.Book, d.First.Slice = ticket.BookID{1}, ticket.Slice{Offset: 50, Size: 200}
+	d.Extra.Book, d.Extra.Slice = ticket.BookID{2}, ticket.Slice{Offset: 70, Size: 37}
+	s.SetAside([]work.Debt{d})
+	s.sell()
+	require.Equal(t, []*v1.Stub{{Book: d.First.Book[:], Offset: 50, Size: 200}, {Book: d.Extra.Book[:], Offset: 70, Size: 37}}, s.pledged)
+	old := s.covers[d].books[0]
+	for len(s.sold) == 1 {
+		s.nextRound()
+		s.sell()
+	}
+	require.Equal(t, []*v1.Stub{{Book: old.ID[:], Size: 237}}, s.pledged)
+	require.Equal(t, d.Price, s.Repay(d).Ticket.Size)
+}
+
+func TestTheFundIsAskedWithNoPledgeOnlyForAResultThatHasComeAfterTheLedgersTrouble(t *testing.T) {
+	for _, c := range []struct{ came, trouble bool }{{true, false}, {false, true}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newShop(0)
+			s.networkFund = 1e9
+			if c.trouble {
+				s.saleTakes = 2 * slowPurchase
+			}
+			s.SetAside([]work.Debt{debt})
+			s.sell()
+			if c.came {
+				require.Nil(t, s.Repay(debt))
+			}
+			time.Sleep(askAgainAfter)
+			s.sell()
+			if c.came && c.trouble {
+				require.Equal(t, debt.Price, s.Repay(debt).Ticket.Size)
+				require.Equal(t, 1e9-debt.Price, s.networkFund)
+			} else {
+				require.EqualValues(t, 1e9, s.networkFund)
+			}
+		})
+	}
+}
+
+func TestADebtThatWasRefusedInGoodTimeGainsNothingFromLaterTrouble(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newShop(0)
 		s.networkFund = 1e9
 		s.SetAside([]work.Debt{debt})
-		s.sell()
+		for range 3 {
+			s.sell()
+			require.Nil(t, s.Repay(debt))
+			s.saleTakes = 2 * slowPurchase
+			time.Sleep(askAgainAfter)
+		}
 		require.EqualValues(t, 1e9, s.networkFund)
-		require.Nil(t, s.Repay(debt))
-		time.Sleep(askAgainAfter)
-		s.sell()
-		require.Equal(t, debt.Price, s.Repay(debt).Ticket.Size)
-		require.Equal(t, 1e9-debt.Price, s.networkFund)
 	})
 }

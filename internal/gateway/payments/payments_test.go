@@ -28,6 +28,10 @@ var need = Need{All: 499, One: 200, Jobs: 4}
 
 // A shop is a ledger that sells whatever is ordered while it has funds, and keeps what it is told.
 type shop struct {
+	// pledged came with the last order that asked the fund, and saleTakes is how long the ledger takes to sell.
+	pledged   []*v1.Stub
+	saleTakes time.Duration
+
 	*Payer
 	// networkFund pays for late results once the others are dry.
 	funds, reserve, networkFund ticket.Amount
@@ -54,14 +58,15 @@ func newShop(funds ticket.Amount) *shop {
 }
 
 func (s ledger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error) {
+	time.Sleep(s.saleTakes)
 	reply := &v1.BuyBooksResponse{}
 	for _, order := range r.GetOrders() {
 		funds, most := &s.funds, ticket.Amount(order.GetMost())
 		if order.GetRerun() && s.funds < ticket.Amount(order.GetLeast()) {
 			funds = &s.reserve
 		}
-		if len(order.GetLateWorker()) > 0 && *funds < most {
-			funds = &s.networkFund
+		if len(order.GetLateWorker())+len(order.GetPledges()) > 0 && *funds < most {
+			funds, s.pledged = &s.networkFund, order.GetPledges()
 		}
 		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(most, cmp.Or(s.largestPrize, most), *funds), Draw: ticket.Round(order.GetDraw())}
 		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast()), FromReserve: funds == &s.reserve}

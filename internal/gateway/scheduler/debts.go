@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -24,10 +25,12 @@ type debt struct {
 	bill   *bill
 	needs  int
 	since  time.Time
+	// draw is the first of its void tickets' draws.
+	draw ticket.Round
 }
 
 func (t *task) debt(first *Recalled) work.Debt {
-	return work.Debt{First: first.Ticket, Account: t.seg.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
+	return work.Debt{First: first.Ticket, Extra: t.extraSlice, Account: t.seg.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
 }
 
 func (w *workerPay) countOnTime() { w.onTime++ }
@@ -54,10 +57,10 @@ func (p *payroll) payLate(t *task) (stands bool) {
 }
 
 func (p *payroll) owe(t *task, needs int) {
-	first := cmp.Or(t.recalled, t.held())
+	first, draw := cmp.Or(t.recalled, t.held()), t.firstDraw()
 	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		p.debts = append(p.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now})
+		p.debts = append(p.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now, draw})
 	}
 }
 
@@ -76,7 +79,8 @@ func (p *payroll) countAsInTime(t *task) {
 func (p *payroll) coverDebts(recallable []*task) {
 	var debts []work.Debt
 	for _, d := range p.debts {
-		if d.worker.onTime >= d.needs {
+		// One that still waits for results in time is covered just before its draw, which is the last chance to pledge its tickets.
+		if d.worker.onTime >= d.needs || p.payer.MayVoid(d.Debt, d.draw) {
 			debts = append(debts, d.Debt)
 		}
 	}

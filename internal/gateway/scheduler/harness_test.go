@@ -45,7 +45,7 @@ type world struct {
 	rerun, void             map[*work.Pay]bool
 	trimmed                 map[*work.Pay]ticket.Amount
 	charges                 map[*work.Pay]v1.Book_Charge
-	// fundIsFull says that the network's fund pays an earned debt whose account is dry.
+	// fundIsFull says that the network's fund covers a debt whose account is dry.
 	fundIsFull bool
 	// covers holds the debts that are set aside, and whether there was money for each. drawsNear says that no ticket can wait for that.
 	covers    map[work.Debt]bool
@@ -116,7 +116,7 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 func (w *world) SetAside(debts []work.Debt) {
 	covers := map[work.Debt]bool{}
 	for _, d := range debts {
-		covers[d] = w.covers[d] || !w.noBooks
+		covers[d] = w.covers[d] || !w.noBooks || w.fundIsFull
 	}
 	w.covers = covers
 }
@@ -124,7 +124,7 @@ func (w *world) SetAside(debts []work.Debt) {
 func (w *world) MayVoid(d work.Debt, _ ticket.Round) bool { return w.covers[d] || w.drawsNear }
 
 func (w *world) Repay(d work.Debt) *work.Pay {
-	if _, setAside := w.covers[d]; w.noBooks && !w.covers[d] && (!setAside || !w.fundIsFull) {
+	if w.noBooks && !w.covers[d] {
 		return nil
 	}
 	return w.ticket(d.Rerun, d.Price, d.First.Worker, d.First.Job)

@@ -20,11 +20,11 @@ type Payer interface {
 	Charge(tickets []*work.Pay, charge v1.Book_Charge)
 	// Voided says what has become of the void of a whole ticket: the ledger has yet to answer, or it came too late.
 	Voided(t *ticket.Ticket) (pending, stands bool)
-	// SetAside keeps the price of these debts, and of no others, from being spent.
+	// SetAside keeps the price of these debts, and of no others, from being spent. If an account is dry, the network's fund advances it.
 	SetAside(debts []work.Debt)
 	// MayVoid reports whether that has been done for a debt, or a ticket with that draw can wait no longer.
 	MayVoid(d work.Debt, draw ticket.Round) bool
-	// Repay is Issue for a debt that is earned. If its account is dry, the network's fund is asked for the price.
+	// Repay is Issue for a debt that is earned.
 	Repay(d work.Debt) *work.Pay
 }
 
@@ -41,6 +41,8 @@ type payroll struct {
 type taskPay struct {
 	// pay is its ticket, and extra a second for what it turned out to cost beyond that.
 	pay, extra *work.Pay
+	// extraSlice is the book and slice of extra, and outlasts its void.
+	extraSlice ticket.Ticket
 	// owed says that its ticket stands with no output, because the source was damaged.
 	owed bool
 }
@@ -68,7 +70,9 @@ func (p *payroll) reprice(t *task) bool {
 		p.cutPay(t, price)
 		return true
 	}
-	if t.extra = p.issue(t, price-t.pay.Ticket.Size); t.extra == nil && t.seg.unwanted {
+	if t.extra = p.issue(t, price-t.pay.Ticket.Size); t.extra != nil {
+		t.extraSlice = ticket.Ticket{Book: t.extra.Book.ID, Slice: t.extra.Ticket.Slice}
+	} else if t.seg.unwanted {
 		t.owed = true // Its sender must not have the workers' time for nothing.
 	}
 	return t.extra != nil

@@ -135,19 +135,20 @@ func (a *audit) checkBalances(e *record.Inspection) {
 			escrow[b.Account] += b.Prize
 		}
 	}
-	var held, paid, fromFund uint64
+	var held, paid, fromFund, toFund uint64
 	fund := ledger.Fund
 	paidIn, refunded := a.run.Fund, fund.GetForfeits()
 	for _, c := range ledger.Accounts {
-		equal(c.Name+"'s deposit, reserve, escrow, unlocking, paid and withdrawn",
-			c.Funded+c.Refunded+c.Repaid+c.Advanced, c.Deposit, c.Reserve, c.Escrow, c.Unlocking, c.Paid, c.Withdrawn)
+		equal(c.Name+"'s deposit, reserve, escrow, unlocking, paid, withdrawn and pledges' prizes",
+			c.Funded+c.Refunded+c.Repaid+c.Advanced+c.PledgesSold, c.Deposit, c.Reserve, c.Escrow, c.Unlocking, c.Paid, c.Withdrawn, c.PledgesWon)
 		if !a.sampled() || whole[c.Name] {
 			equal(c.Name+"'s open books against its escrow", c.Escrow, escrow[c.Name])
 		}
 		paidIn, paid, refunded = paidIn+c.Funded, paid+c.Paid, refunded+c.Refunded
-		fromFund += c.Repaid + c.Advanced
+		fromFund += c.Repaid + c.Advanced + c.PledgesSold
+		toFund += c.PledgesWon
 	}
-	equal("the fund's balance, repayments and advances", a.run.Fund+fund.GetForfeits(), fund.GetBalance(), fromFund)
+	equal("the fund's balance, repayments, advances and pledges", a.run.Fund+fund.GetForfeits()+toFund, fund.GetBalance(), fromFund)
 	for _, o := range a.run.Operators {
 		paidIn += o.Funded
 	}

@@ -20,6 +20,9 @@ type RefundFigures struct {
 	Unapproved Number `json:"unapproved"`
 	// FromFund is all that the fund has given or must give without staff's approval: repaid, approved and owed, or advanced.
 	FromFund Number `json:"from_fund"`
+	// PledgesSold is what the fund paid for void tickets, and PledgesWon the prizes that those won it.
+	PledgesSold Number `json:"pledges_sold"`
+	PledgesWon  Number `json:"pledges_won"`
 }
 
 func (f *facts) refunds() Refunds {
@@ -43,6 +46,8 @@ func (f *facts) refunds() Refunds {
 			r.Owed += Number(a.Owed)
 			r.Unapproved += Number(a.Unapproved)
 			r.FromFund += Number(a.Repaid + a.Owed - a.Unapproved + a.Advanced)
+			r.PledgesSold += Number(a.PledgesSold)
+			r.PledgesWon += Number(a.PledgesWon)
 		})
 	}
 	for _, b := range f.ledger.Ledger.Books {

@@ -92,7 +92,7 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 		b.Charge = pb.Book_CHARGE_OPEN
 	}
 	if *a.source(b) < order.Least {
-		if !s.advanceTo(a, order) {
+		if !s.advanceTo(a, incarnation, order) {
 			return nil, nil
 		}
 		b.FromReserve = false

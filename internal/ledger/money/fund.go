@@ -181,33 +181,3 @@ func (s *state) repay(a *account) {
 	}
 	s.feed.touch(a.Account)
 }
-
-// advanceTo brings a dry account's deposit up to the price of a result that was handed in late, and reports whether it did.
-// It is a loan, or an account could run dry on purpose and have the fund pay its own workers, again after each funding.
-func (s *state) advanceTo(a *account, order *pb.BuyBooksRequest_Order) bool {
-	w, err := s.worker(order.LateWorker)
-	if err != nil {
-		return false
-	}
-	lacking, limits := order.Least-a.Deposit, s.fund.Limits
-	if lacking > s.fund.Balance {
-		return false
-	}
-	if !a.Trusted && (a.Advanced+lacking > limits.GetMaxAdvance() || s.highestRate(w) > uint64(limits.GetMaxRate())) {
-		return false
-	}
-	s.fund.Balance -= lacking
-	s.fund.Advanced += lacking
-	a.Advanced += lacking
-	a.Deposit += lacking
-	return true
-}
-
-// collectAdvance follows every payment into an account's deposit.
-func (s *state) collectAdvance(a *account) {
-	amount := min(a.Advanced, a.Deposit)
-	a.Deposit -= amount
-	a.Advanced -= amount
-	s.fund.Advanced -= amount
-	s.fund.Balance += amount
-}

@@ -64,19 +64,21 @@ func checkFund(t require.TestingT, all *pb.InspectResponse) {
 	for _, a := range all.Accounts {
 		sums.Repaid, sums.Owed, sums.Denied = sums.Repaid+a.Repaid, sums.Owed+a.Owed, sums.Denied+a.Denied
 		sums.Unapproved, sums.Advanced = sums.Unapproved+a.Unapproved, sums.Advanced+a.Advanced
+		sums.PledgesSold, sums.PledgesWon = sums.PledgesSold+a.PledgesSold, sums.PledgesWon+a.PledgesWon
 		require.LessOrEqual(t, max(a.Unapproved, a.OwedToReserve), a.Owed)
 		require.LessOrEqual(t, a.Refunded+a.Repaid+a.Owed+a.Denied, a.Paid, "an account gets back more than it paid")
 		require.True(t, a.Advanced == 0 || a.Deposit == 0, "an advance is left beside a deposit")
 	}
 	require.Equal(t, []uint64{sums.Repaid, sums.Owed, sums.Denied, sums.Unapproved, sums.Advanced}, []uint64{f.Repaid, f.Owed, f.Denied, f.Unapproved, f.Advanced})
+	require.Equal(t, []uint64{sums.PledgesSold, sums.PledgesWon}, []uint64{f.PledgesSold, f.PledgesWon})
 	require.LessOrEqual(t, f.Balance, all.Funded, "the fund went below zero")
-	require.Equal(t, f.Funded+f.Forfeits, f.Balance+f.Repaid+f.Advanced+f.Withdrawn)
+	require.Equal(t, f.Funded+f.Forfeits+f.PledgesWon, f.Balance+f.Repaid+f.Advanced+f.PledgesSold+f.Withdrawn)
 }
 
 // useFund is a step of a story.
 func (s *story) useFund(t *rapid.T) {
 	id, account, a, b := requestIDs.Draw(t, "id"), accountNames.Draw(t, "account"), amounts.Draw(t, "a"), amounts.Draw(t, "b")
-	switch book := s.someBook(t); rapid.IntRange(0, 6).Draw(t, "use") {
+	switch book := s.someBook(t); rapid.IntRange(0, 7).Draw(t, "use") {
 	case 0:
 		s.do(admin, &pb.UpdateFundRequest{RequestId: id, Add: a})
 	case 1:
@@ -89,6 +91,11 @@ func (s *story) useFund(t *rapid.T) {
 		s.mark(pb.Book_CHARGE_CHARGED, stub(book, "w0", 0, uint64(book.Prize+1)/2))
 	case 5:
 		s.mark(pb.Book_CHARGE_FLAGGED, stub(book, "w0", 0, uint64(book.Prize)))
+	case 6:
+		size := a%uint64(book.Prize) + 1
+		if cover := s.buy("g0", s.pledgeOrder(account, size, stub(book, "w0", 0, size))); cover != nil {
+			s.books = append(s.books, cover)
+		}
 	default:
 		if late := s.buy("g0", s.lateOrder(account, "w0", a%5000+1)); late != nil {
 			s.books = append(s.books, late)
@@ -282,7 +289,7 @@ func TestTheFundGetsTheShareOfABondForAPrizeThatItRefunds(t *testing.T) {
 	}
 }
 
-func TestADryAccountIsAdvancedThePriceOfALateResult(t *testing.T) {
+func TestADryAccountIsAdvancedThePriceOfAResultWhosePledgeTheLedgerMissed(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.addAccount("dry", 40, 0)
 	require.Nil(t, w.buy("g0", w.lateOrder("dry", "w0", 240)), "the fund is empty")
@@ -301,7 +308,7 @@ func TestADryAccountIsAdvancedThePriceOfALateResult(t *testing.T) {
 	require.EqualValues(t, funds, w.inspect().Fund.Balance)
 }
 
-func TestAdvancesAreBounded(t *testing.T) {
+func TestAdvancesWithNoPledgeAreBounded(t *testing.T) {
 	w := newWorld(t, fundRules())
 	w.fill(funds)
 	w.limit(&pb.FundLimits{MaxAdvance: new(uint64(500))})

@@ -176,7 +176,7 @@ func (s *story) check(t *rapid.T) {
 		require.LessOrEqual(t, max(a.Deposit, a.Reserve, a.Escrow, a.Unlocking), all.Funded, "a balance went below zero")
 		require.Equal(t, possible[a.Name], a.Escrow, "possible payout equals escrow")
 		own := a.Deposit + a.Reserve + a.Escrow + a.Unlocking + a.Withdrawn
-		require.Equal(t, a.Funded+a.Refunded+a.Repaid+a.Advanced, own+a.Paid)
+		require.Equal(t, a.Funded+a.Refunded+a.Repaid+a.Advanced+a.PledgesSold, own+a.Paid+a.PledgesWon)
 		require.LessOrEqual(t, a.Refunded, a.Paid, "nobody gains from a conviction")
 		held, paid = held+own, paid+a.Paid
 	}

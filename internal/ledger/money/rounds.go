@@ -86,6 +86,9 @@ func (s *state) keepLateSeeds() {
 
 // visit takes a book that is due to its next stage.
 func (s *state) visit(b *book) {
+	if won := s.buyPledges(b); won {
+		return
+	}
 	switch {
 	case b.State == pb.Book_STATE_PAID && b.awaitsCharge():
 		s.refundPrize(b)

@@ -34,7 +34,7 @@ func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.
 			// It is all void already.
 		case !s.addAndCountVoids(b, report.Slices):
 			reply.Refused = append(reply.Refused, report.Book)
-		case b.VoidTotal == b.Prize:
+		case b.VoidTotal == b.Prize && len(b.Pledges) == 0:
 			s.giveBack(b)
 		}
 	}

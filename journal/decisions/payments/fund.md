@@ -40,15 +40,7 @@ My first cheat made no gap at all: a referee takes over any job that is stuck. I
 If a result is handed in when its account is dry, the fund lends the account the price, and takes it back from the next deposit. A gift would pay a cheat after each funding: spend the deposit on one's own workers, drop their links, and hand the results in.
 A loan can be kept only once, up to `max_advance`, and shows on the account. The book is then an ordinary one, so P6 and the audit needed no new case.
 
-**A tenant with its own workers does gain that once.** It runs dry while its workers' links are down, takes back the escrow of their void tickets, hands the results in, and never funds the account again.
-`TestATenantGainsAtMostOneAdvanceHoweverOftenItRunsDry` shows exactly 20,000, under four minutes of one channel, for each account that staff or their platform give it.
-
-| To make that zero | Cost |
-|---|---|
-| Lend only to trusted accounts, as `--max-advance 0` does | An honest worker's late result on a dry account goes unpaid again. The ledger cannot tell the two apart |
-| Let the first ticket stand if the account cannot cover it | Dead workers and withholders are paid |
-| Let the first ticket's payout wait for the result | After the draw, a worker need hand in only the winners |
-| Before the draw, the fund buys the void slice at its price, and gets the prize if that slice wins | Nobody gains on average, so this is the right design. Not built: it needs a hidden mark on each book, new totals, and a new sale each time that a cover is renewed |
+A tenant with its own workers could still keep one loan for each account. So [the account now pledges the void ticket](pledges.md).
 
 ## Hard cases
 
