@@ -37,6 +37,7 @@ func TestPrivatePlaybackWaitsForTheUpgrade(t *testing.T) {
 		require.ErrorContains(t, at5(change), "private playback needs version 6")
 	}
 	require.ErrorContains(t, at5(w.settingsUpdate(&pb.ChannelSettings{LowLatency: new(true)})), "low latency needs version 6")
+	require.ErrorContains(t, at5(w.settingsUpdate(&pb.ChannelSettings{Meta: new("{}")})), "meta needs version 6")
 }
 
 func TestOnlyTheOwnerHasSigningKeysAndARevokedOneStaysGone(t *testing.T) {
