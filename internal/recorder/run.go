@@ -69,6 +69,11 @@ func Run(ctx context.Context, config Config) error {
 	recordings := library.New(p.Store, p.Recorder, p.ledger.Library(), p.Network, p.Identity)
 	tasks.Go(func() error { recordings.RunRetention(ctx, p.Owns); return nil })
 	tasks.Go(func() error {
+		for p.revoked.Load() == nil { // Callers wait until the first feed has said whose keys are revoked.
+			if !pace.Sleep(ctx, tickInterval) {
+				return nil
+			}
+		}
 		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
 		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), recordings.Handler(roleOf))
@@ -150,13 +155,13 @@ func (p *process) follow(ctx context.Context) error {
 	return follower.Run(ctx)
 }
 
-// trust classifies a peer on the link port. Until the first feed, nobody is known not to be revoked.
+// trust classifies a peer on the link port.
 func (p *process) trust(peer identity.Peer) transport.Trust {
 	isPeer := func(h *v1.Holder) bool { return h.Role == peer.Role.String() && h.Name == peer.Name }
 	switch revoked := p.revoked.Load(); {
 	case peer.Role == proof.RoleNone:
 		return transport.Unauthenticated
-	case revoked == nil || slices.ContainsFunc(*revoked, isPeer):
+	case slices.ContainsFunc(*revoked, isPeer):
 		return transport.Revoked
 	}
 	return transport.Trusted
