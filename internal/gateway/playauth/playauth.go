@@ -48,14 +48,14 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 	access := g.Registry.Access(subject.Channel)
 	if upToDate := view != nil && access.Known && access.Version >= view.Access.Version; upToDate {
 		// An unknown key may be a new one, of which playlists are not told. So that is judged again below.
-		if err := judge(access, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) {
+		if err := judge(access, view, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) {
 			return access.PlaybackID, refusalOf(err)
 		}
 	}
 	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
 		return "", err
 	}
-	return access.PlaybackID, refusalOf(judge(access, subject, token))
+	return access.PlaybackID, refusalOf(judge(access, view, subject, token))
 }
 
 // withoutToken may let a viewer in by a copy that is behind. The router then sends only what was listed as public.
@@ -86,17 +86,20 @@ func (g Gate) refreshed(ctx context.Context, channel string) (registry.Access, e
 	return access, nil
 }
 
-func judge(access registry.Access, subject viewers.Subject, token string) error {
+func judge(access registry.Access, view *playlist.View, subject viewers.Subject, token string) error {
 	grant, err := playtoken.Verify(token, access.Secret)
 	if err == nil && !grant.Covers(playtoken.Grant{PlaybackID: access.PlaybackID, Recording: subject.Recording}) {
 		return errOtherVideo
+	}
+	if err == nil && view != nil && view.Access.Version > 0 && view.Access.CreationID != access.CreationID {
+		return errBehind // The playlist is still that of an earlier channel of this name.
 	}
 	return err
 }
 
 func refusalOf(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errBehind) {
+		return err
 	}
 	return viewers.Refuse(http.StatusForbidden, "not authorised: "+err.Error())
 }

@@ -60,7 +60,7 @@ func (l *ledger) change(do func()) {
 
 func (l *ledger) restrict(do func()) {
 	l.change(do)
-	l.access = playlist.Access{Version: l.version, Private: l.private}
+	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation}
 }
 
 func (l *ledger) token(t *testing.T, key string) string {
@@ -100,6 +100,9 @@ func TestAGatewayThatIsBehindNeverJudgesByItsOldCopy(t *testing.T) {
 		earlier := l.token(t, "new")
 		l.restrict(func() { l.creation++ })
 		require.ErrorContains(t, ask(earlier), "for another channel", "an earlier channel of the same name")
+		l.change(func() { l.creation++ })
+		time.Sleep(time.Minute)
+		require.Equal(t, errBehind, ask(l.token(t, "new")), "the playlist has not heard of the new channel")
 
 		l.restrict(func() { l.private, l.cutOff = false, true })
 		require.NoError(t, ask(""), "it has turned public")
