@@ -17,6 +17,9 @@ import (
 
 // openBrowser starts a browser that ends with the test. chromedp turns its sandbox off only for root.
 func openBrowser(t *testing.T, address string, options ...chromedp.ExecAllocatorOption) context.Context {
+	// Without them, the player would load its libraries from another host.
+	libraries, _ := filepath.Glob("../web/lib/hls.js@*")
+	require.NotEmpty(t, libraries, "this test needs `npm ci && npm run libraries` in web/")
 	chromium, err := exec.LookPath("chromium")
 	require.NoError(t, err)
 	options = append(options, chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -186,8 +185,6 @@ const readPlayerState = `(() => {
 })()`
 
 func openPlayer(t *testing.T, address string) *player {
-	libraries, _ := filepath.Glob("../web/lib/hls.js@*")
-	require.NotEmpty(t, libraries, "this test needs `npm ci && npm run libraries` in web/")
 	return &player{page{t, openBrowser(t, address)}}
 }
 

@@ -21,7 +21,7 @@ func (d *Registry) Access(channel string) Access {
 	if c == nil {
 		return Access{}
 	}
-	return Access{Version: v.version, Known: true, Private: c.Settings.GetPrivate(), PlaybackID: c.playbackID, CreationID: c.creationID, keys: v.accounts[c.Account].GetSigningKeys()}
+	return Access{Version: v.version, Known: true, Private: c.Settings.GetPrivate(), PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys()}
 }
 
 // Secret returns that of one of the account's signing keys, or nothing.

@@ -50,7 +50,6 @@ type Channel struct {
 	Settings *v1.ChannelSettings
 
 	name, playbackID   string
-	creationID         uint64
 	suspended, deleted bool
 	ends               uint32
 }
@@ -179,7 +178,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 		c := &Channel{
 			Account: record.GetAccount(), CreationID: record.GetCreationId(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
-			name: record.GetName(), playbackID: money.PlaybackID(record), creationID: record.GetCreationId(),
+			name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
