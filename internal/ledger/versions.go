@@ -72,6 +72,11 @@ func (s *service) versions() *pb.Versions {
 	for _, name := range s.machine.PresentGateways() {
 		builds[holder{proof.RoleGateway, name}] = transport.Build{}
 	}
+	for _, recorder := range s.roster.Recorders() {
+		if !s.machine.Revoked(proof.RoleRecorder, recorder.Name) {
+			builds[holder{proof.RoleRecorder, recorder.Name}] = transport.Build{}
+		}
+	}
 	for peer, build := range s.port.Builds() {
 		h := holder{peer.Role, peer.Name}
 		// A name has two keys for a moment after its node is given a new one.

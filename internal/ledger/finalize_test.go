@@ -1,0 +1,33 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/version"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An upgrade restarts every ledger node, so they know of a recorder that is down only from the others.
+func TestAnUpgradeIsNotFinalWhileARecorderIsDown(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	recorder := n.party(proof.RoleRecorder)
+	call := &pb.FollowRequest{Recorder: &pb.Recorder{StoreId: "store"}, Silent: []*pb.Recorder{{Name: "down", SilentMs: 60_000}}}
+	for _, node := range recorder.Nodes() {
+		n.until(func() bool {
+			_, err := recorder.RecordersAt(node).Follow(n.ctx, call)
+			return err == nil
+		})
+	}
+	next := &pb.RaiseVersionRequest{Version: version.Newest + 1}
+	_, err := n.admin.RaiseVersion(n.ctx, next)
+	require.ErrorContains(t, err, `recorder "down" is not connected`)
+
+	must(n.admin.Revoke(n.ctx, &pb.Holder{Role: "recorder", Name: "down"}))
+	_, err = n.admin.RaiseVersion(n.ctx, next)
+	require.ErrorContains(t, err, "knows only version")
+	require.NotContains(t, err.Error(), `"down"`)
+}
