@@ -172,7 +172,8 @@ func (l *lagging) Head(ctx context.Context, ref recording.Ref) (*recording.Head,
 func TestViewersWaitForARecorderThatIsBehindTheOneThatDied(t *testing.T) {
 	store := recordingtest.NewStore(t)
 	w := recordingtest.Begin(t, store, news, 1).Write("ss")
-	stored, id, newest := w.Head, w.Write("s").Manifest.ID, recordingtest.SegmentFile("720p", 2)
+	stored := w.Head
+	id, newest := w.Write("s").Manifest.ID, recordingtest.SegmentFile("720p", 2)
 	for file, want := range map[string]string{"720p.m3u8": newest, newest: "720p of entry 2"} {
 		owner := &failing{Handler: recorderOf(store, store)}
 		g := startGateway(t, owner, recorderOf(store, &lagging{Store: store, old: stored}))
