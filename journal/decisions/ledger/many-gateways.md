@@ -90,7 +90,7 @@ With a tenth to a fifth of its core to spare, the ledger answers 3 s late while 
 
 It excuses nothing for a shortage of CPU. None of these is mended:
 
-- **P9**, in four of the six squeezes in which the ledger failed: fetches timed out while it answered nobody. A gateway then serves only what it has already seen listed. The manual states that limit, but the audit cannot tell that a starved ledger is out.
+- **P9**, in four of the six squeezes in which the ledger failed: fetches timed out while it answered nobody. A gateway then serves only what it has already seen listed. The manual states that limit, but the audit cannot tell that a starved ledger is out. It has since been [traced](../../bugs/viewers/unseen-segment-needs-the-ledger.md).
 - **P8**, 4 and 9 tickets in two runs, and **P10**, 1 to 4 cases in four. All were at full size, with segments several seconds late and the lab's own workers short of CPU. They were not traced.
   0855db6f broke P10 five times in its run too.
 

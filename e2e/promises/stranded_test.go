@@ -1,0 +1,24 @@
+package promises
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
+)
+
+func TestABanHoldsThoughOnlyWorkersLinkItsRefereeToTheLedger(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("cuts need root")
+	}
+	const symptom = "a cheat was still free 10 s after its finding"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	_, output, _ := play(t, mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola"), "verdict-stranded")
+	require.NotRegexp(t, `P7 \w+_referee_away`, output, symptom)
+	require.NotContains(t, output, "BROKEN P7")
+}
