@@ -33,6 +33,8 @@ type hold struct {
 	opened  chan struct{}
 	// renditions counts those that have reached it.
 	renditions atomic.Int64
+	// spared names a gateway whose work passes.
+	spared string
 }
 
 // startWithHeldEngine starts a network in which nothing is transcoded but through a heldEngine.
@@ -51,8 +53,10 @@ func withHeldEngine(n *network) (*network, *heldEngine) {
 	return n, g
 }
 
-func (g *heldEngine) hold(channel string) *hold {
-	h := &hold{reached: make(chan struct{}), opened: make(chan struct{})}
+func (g *heldEngine) hold(channel string) *hold { return g.holdExcept(channel, "") }
+
+func (g *heldEngine) holdExcept(channel, gateway string) *hold {
+	h := &hold{reached: make(chan struct{}), opened: make(chan struct{}), spared: gateway}
 	g.holds.Store(channel, h)
 	return h
 }
@@ -64,7 +68,8 @@ func (g *heldEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ eng
 }
 
 func (g *heldEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
-	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Header.Channel); ok {
+	offer := worker.OfferOf(renditions[0].Ctx)
+	if held, ok := g.holds.Load(offer.Header.Channel); ok && offer.Gateway != held.(*hold).spared {
 		h := held.(*hold)
 		h.renditions.Add(int64(len(renditions)))
 		h.once.Do(func() { close(h.reached) })

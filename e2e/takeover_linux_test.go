@@ -31,7 +31,7 @@ func TestGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 	<-early.reached
 	first.Pause()
 	checks := n.attempts(second, "check")
-	late := g.hold(b.channel)
+	late := g.holdExcept(b.channel, first.Name) // A check that the first has sent may not have reached its engine yet.
 	go func() { atSecond <- seg.pushTo(t, b.via(second)) }()
 	eventually(t, "the second gateway takes over", func() bool { return n.attempts(second, "check") > checks })
 

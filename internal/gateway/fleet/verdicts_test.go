@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -93,7 +94,7 @@ func (c *court) hear(t *testing.T, picked func(turn int) bool) time.Duration {
 func all(int) bool { return true }
 
 func TestNoGatewayFilesAVerdictThatItsRefereeDoes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := &court{latency: 10 * time.Millisecond}
 		time.AfterFunc(200*time.Millisecond, func() { c.banned.Store(true) })
 		c.hear(t, all)
@@ -106,7 +107,7 @@ func TestFewGatewaysFileAVerdictHoweverSlowTheLedgerIs(t *testing.T) {
 		"quick": {latency: 10 * time.Millisecond}, "slow": {latency: 2 * time.Second}, "down for a minute": {10 * time.Millisecond, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
 				c := &court{cheat: proof.Key{9, 9}, latency: trouble.latency, downUntil: time.Now().Add(trouble.outage)}
 				c.hear(t, all)
 				require.LessOrEqual(t, c.calls.Load(), int64(5), "the first two turns")
@@ -116,7 +117,7 @@ func TestFewGatewaysFileAVerdictHoweverSlowTheLedgerIs(t *testing.T) {
 }
 
 func TestTheLastGatewaysInLineFileAVerdictWithinTwoSeconds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		c := &court{latency: 10 * time.Millisecond}
 		go c.hear(t, func(turn int) bool { return turn == 7 })
 		time.Sleep(2 * time.Second)
@@ -126,7 +127,7 @@ func TestTheLastGatewaysInLineFileAVerdictWithinTwoSeconds(t *testing.T) {
 }
 
 func TestAGatewayLiftsItsBanOnlyIfTheLedgerRefusesTheVerdictForGood(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		first := func(turn int) bool { return turn == firstTurn+1 }
 		overturned := &court{refusal: connect.NewError(connect.CodeFailedPrecondition, errors.New("it was overturned"))}
 		overturned.hear(t, first)
@@ -136,4 +137,10 @@ func TestAGatewayLiftsItsBanOnlyIfTheLedgerRefusesTheVerdictForGood(t *testing.T
 		time.AfterFunc(time.Minute, func() { paused.banned.Store(true) })
 		require.GreaterOrEqual(t, paused.hear(t, first), time.Minute)
 	})
+}
+
+// simulate uses one thread, since two simulated timers that fire at once can crash Go's race detector.
+func simulate(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
 }

@@ -199,7 +199,7 @@ func (d *Docket) poll(ctx context.Context, address string) {
 			delete(d.listed, address)
 			signal(d.changed)
 		}
-		d.take(d.listedBy(address), disputes)
+		d.take(address, disputes)
 		return true
 	})
 	d.mu.Lock()
@@ -215,13 +215,14 @@ func (d *Docket) listedBy(address string) map[proof.Hash]record {
 }
 
 // take adds to what a node has said. It needs the lock.
-func (d *Docket) take(said map[proof.Hash]record, disputes []*pb.Dispute) {
+func (d *Docket) take(address string, disputes []*pb.Dispute) {
+	said := d.listedBy(address)
 	for _, listed := range disputes {
 		id := proof.Sum(listed.Receipt)
 		said[id] = recordOf(listed, filedAt(listed))
 		// Full nodes drop a ruling first, perhaps before this one has copied it.
-		if own, known := d.own[id]; known && own.ruling > listed.Ruling && d.first(func(f *filing) bool { return f.id == id }) == nil {
-			d.enqueue(id, own, own.claim())
+		if own, known := d.own[id]; known && own.ruling > listed.Ruling {
+			d.fileAgain(id, own, address)
 		}
 		signal(d.changed)
 	}

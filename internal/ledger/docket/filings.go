@@ -30,10 +30,12 @@ type filing struct {
 	// claimed has the nodes that have taken the claim, and await the evidence.
 	// took has those that have given their last answer, and whether each kept it.
 	claimed, took map[string]bool
+	// lacking has the nodes that were seen without it. A majority is not enough until each of them has answered.
+	lacking map[string]bool
 }
 
 func newFiling(id proof.Hash, r record, dispute *pb.Dispute) *filing {
-	f := &filing{id: id, record: r, dispute: dispute, claimed: map[string]bool{}, took: map[string]bool{}}
+	f := &filing{id: id, record: r, dispute: dispute, claimed: map[string]bool{}, took: map[string]bool{}, lacking: map[string]bool{}}
 	if len(dispute.Evidence.GetSource()) > 0 {
 		f.evidenceBytes = uint64(proto.Size(dispute))
 	}
@@ -101,6 +103,17 @@ func (d *Docket) enqueue(id proof.Hash, r record, dispute *pb.Dispute) {
 		d.dropFilings(func(f *filing) bool { return f.id == least })
 	}
 	d.stir()
+}
+
+// fileAgain is for a ruling that a node has been seen to lack. It needs the lock.
+func (d *Docket) fileAgain(id proof.Hash, ruling record, address string) {
+	isIt := func(f *filing) bool { return f.id == id }
+	if d.first(isIt) == nil {
+		d.enqueue(id, ruling, ruling.claim())
+	}
+	if f := d.first(isIt); f != nil {
+		f.lacking[address] = true
+	}
 }
 
 // insert puts a filing last, but ahead of all doubts unless it is one. It needs the lock.
@@ -229,7 +242,8 @@ func (d *Docket) finish() {
 	nodes := d.config.Nodes.Addresses()
 	d.dropFilings(func(f *filing) bool {
 		answered, kept := f.answers(nodes)
-		return 2*kept > len(nodes) || answered == len(nodes)
+		awaited := slices.ContainsFunc(nodes, func(address string) bool { return f.lacking[address] && f.owesClaim(address) })
+		return 2*kept > len(nodes) && !awaited || answered == len(nodes)
 	})
 	d.stir()
 }

@@ -99,7 +99,7 @@ func (d *Docket) Hear(news *pb.DisputeNews) {
 	for _, listed := range news.GetDisputes() {
 		delete(d.unconfirmed, proof.Sum(listed.Receipt))
 	}
-	d.take(heard, news.GetDisputes())
+	d.take(fromLeader, news.GetDisputes())
 	before := len(heard)
 	for _, id := range news.GetDropped() {
 		delete(heard, proof.Hash(id))

@@ -47,3 +47,11 @@ Two more each failed once in eight runs, and were the tests' own faults.
 
 - The test of handshakes' turns looked at a queue at the simulated instant in which its last timer fired. It now waits for that timer.
 - `TestMoneyUnderFaults` ended with "Unknown": its search ran out of its two minutes. After an outage, 23 draws had one window of 5 s, and the search had placed them all before calls that were told "early". Each draw now starts no sooner than such a call. That only removes orders, so it is no less strict, and the same history is then found linearizable in 0.27 s.
+
+## Later failures by chance
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestGatewayThatWasTakenOverListsNothingUnchecked` | A check that the paused gateway had sent reached its engine late, and was caught by the hold meant for the other gateway. With that delay forced, 4 runs of 24 failed | The second hold spares the first gateway: 0 of 24 |
+| `internal/gateway/fleet` | Go's race detector crashed in a simulated test on several threads | Those tests use one thread |
+| `TestARulingThatOnlyItsRefereeStillHasIsFiledAgain` | [The product's fault](../../bugs/checks/ruling-filed-again-to-a-majority.md) | |
