@@ -19,7 +19,8 @@ import (
 func TestNodesOfTwoReleasesWorkTogetherUntilTheVersionIsRaised(t *testing.T) {
 	t.Parallel()
 	next := filepath.Join(nextversion.Build(t, "tombola"), "tombola")
-	n := startNetwork(t, cluster.Spec{})
+	n := startNetwork(t, cluster.Spec{Recorders: 1})
+	require.NoError(t, cluster.Start(bounded(t), n.Recorders...))
 	b := n.broadcaster("show", n.Gateways...)
 	// Each gateway lists a segment, of which the other holds the second copy.
 	requireListings := func() {
@@ -59,19 +60,21 @@ func TestNodesOfTwoReleasesWorkTogetherUntilTheVersionIsRaised(t *testing.T) {
 	run(next, n.Gateways[1])
 	refusedFor(`referee "referee-1" knows only version`)
 	run(next, n.Referees...)
+	refusedFor(`recorder "recorder-1" knows only version`)
+	run(next, n.Recorders...)
 	n.Ledgers[2].Kill()
 	refusedFor(`ledger "ledger-3" is not connected`)
 	run(next, n.Ledgers[2])
 	var summary status.Summary
 	n.tombola("status", "--json").into(&summary)
 	require.EqualValues(t, version.Newest, summary.Versions.Active)
-	require.Len(t, summary.Versions.Nodes, len(n.Ledgers)+len(n.Gateways)+len(n.Referees))
+	require.Len(t, summary.Versions.Nodes, len(n.Ledgers)+len(n.Gateways)+len(n.Referees)+len(n.Recorders))
 	for _, node := range summary.Versions.Nodes {
 		require.Equal(t, nextversion.Release, node.Release, node.Name)
 	}
 	require.Contains(t, tombola(t, "version").ok(), "tombola "+summary.Workers[len(summary.Workers)-1].Release+" ")
 	require.Contains(t, runProgram(t, exec.CommandContext(bounded(t), next, "version", "--json")).ok(), `"version": "`+nextversion.Release+`"`)
-	require.Contains(t, n.tombola("status").ok(), "An upgrade is under way: 6 of 6 nodes")
+	require.Contains(t, n.tombola("status").ok(), "An upgrade is under way: 7 of 7 nodes")
 	require.False(t, hasLogged(n.Ledgers[0], "of the next version"))
 
 	// The workers and the publisher stay as they are.
@@ -86,14 +89,14 @@ func TestNodesOfTwoReleasesWorkTogetherUntilTheVersionIsRaised(t *testing.T) {
 	_, err := n.Admin.RaiseVersion(bounded(t), &tombolav1.RaiseVersionRequest{Version: version.Newest})
 	require.ErrorContains(t, err, "never goes down")
 
-	for _, node := range []*cluster.Node{n.Ledgers[2], n.Gateways[1]} {
+	for _, node := range []*cluster.Node{n.Ledgers[2], n.Gateways[1], n.Recorders[0]} {
 		require.NoError(t, node.Stop(bounded(t)))
 		node.Binary = binary
 		require.NoError(t, node.Start())
 		eventually(t, node.Name+" to stop", func() bool { return !node.Running() })
 		require.Equal(t, 1, node.Process().State().ExitCode())
 		require.Contains(t, node.LogTail(5), (&version.TooOldError{Active: nextversion.Version}).Error())
-		if node.Role == cluster.Gateway { // A ledger node may stop at its own log, before it dials anybody.
+		if node.Role != cluster.Ledger { // A ledger node may stop at its own log, before it dials anybody.
 			require.Regexp(t, "The release on "+node.Name+` \(.+\) is too old`, n.tombola("status").ok())
 		}
 		run(next, node)

@@ -8,20 +8,14 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transport"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.StartRunResponse, error) {
-	if active := s.machine.ActiveVersion(); transport.VersionKnown(ctx) < active {
-		// Only the leader refuses, since `status` learns from it what each node runs.
-		return current(ctx, s, func() (*pb.StartRunResponse, error) {
-			return nil, money.Refuse(money.Unmet, "%v", &version.TooOldError{Active: active})
-		})
+	if err := s.refuseOldBuild(ctx); err != nil {
+		return nil, err
 	}
 	if _, err := change[proto.Message](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_StartRun{StartRun: r}}); err != nil {
 		return nil, err

@@ -10,6 +10,9 @@ import (
 )
 
 func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowResponse, error) {
+	if err := s.refuseOldBuild(ctx); err != nil {
+		return nil, err
+	}
 	recorder := peerOf(ctx).Name
 	err := s.roster.Hear(recorder, r)
 	if err == nil {

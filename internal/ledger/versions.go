@@ -46,6 +46,18 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 	return s.versions(), nil
 }
 
+// refuseOldBuild refuses a caller that does not know the active version. Only the leader says so, since `status` learns from it what each node runs.
+func (s *service) refuseOldBuild(ctx context.Context) error {
+	active := s.machine.ActiveVersion()
+	if transport.VersionKnown(ctx) >= active {
+		return nil
+	}
+	_, err := current(ctx, s, func() (proto.Message, error) {
+		return nil, money.Refuse(money.Unmet, "%v", &version.TooOldError{Active: active})
+	})
+	return err
+}
+
 // cannotFollow says why a node keeps a version from being made active, if it does.
 func cannotFollow(node *pb.Versions_Node, next uint32) string {
 	switch {
