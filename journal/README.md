@@ -149,6 +149,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A draw that comes before its voids](decisions/payments/late-voids.md)
 - [A win that needs neither its worker nor its gateway](decisions/payments/lodged-tickets.md)
 - [What an operator can check](decisions/payments/operators-records.md)
+- [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md)
 - [Prices by CPU, and sources that are refused](decisions/payments/prices.md)
 - [How a worker keeps its tickets](decisions/payments/ticket-log.md)
 - [Books of tickets, with exactly one winner](decisions/payments/tickets.md)
@@ -158,6 +159,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Recording
 
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
+- [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
@@ -229,6 +231,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Viewers
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
+- [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
 - [The player finds its way in a recording by the signed manifest](decisions/viewers/player-recordings.md)
@@ -270,6 +273,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The referee's unit did not find the recommended ffmpeg](bugs/checks/referee-unit-lacks-path.md)
 - [Replacing ledger nodes over a slow link lost the evidence of convictions](bugs/checks/remove-loses-conviction-evidence.md)
 - [A node could be removed while another was copying its disputes](bugs/checks/remove-while-disputes-copy.md)
+- [A ruling that was filed again could miss the one node that lacked it](bugs/checks/ruling-filed-again-to-a-majority.md)
 - [A referee whose engine failed turned good segments into gaps](bugs/checks/sick-referee-makes-gaps.md)
 - [A rendition that two operators had made was paid for and left out](bugs/checks/silent-referee-loses-checked-rendition.md)
 - [Evidence that was slow to upload blocked every later dispute](bugs/checks/slow-evidence-blocks-filings.md)
@@ -339,6 +343,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Moving every ledger node took the network down](bugs/ledger/replace-all-ledger-nodes.md)
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
 - [A leader whose log was not read stopped the network](bugs/ledger/stalled-log-stops-network.md)
+- [A header with no date makes its gap late](bugs/ledger/undated-header-makes-a-late-gap.md)
 - [An owner grew every node with fields that no build knows](bugs/ledger/unknown-fields-bloat.md)
 - [An owner that read no answers filled the leader's memory](bugs/ledger/unread-lists-fill-ledger.md)
 - [A channel that never broadcast hung every ledger node](bugs/ledger/unused-channel-hangs-ledger.md)
@@ -612,6 +617,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
+- [A gateway needs the ledger for a segment that it has not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
 - [Viewers who waited for CPU took a gateway to twice its memory](bugs/viewers/waiting-viewers-pin-memory.md)
