@@ -37,6 +37,9 @@ Both audits were clean.
 
 At first any ledger node refused a gateway that was too old. If that was a follower, the leader never saw the gateway, and `status` went on showing the release that it ran before. Only the leader refuses now.
 
+A check from outside, with real encoders and recorded channels, found two more. `finalize` went ahead while a recorder of the old release was down, and that recorder then came back and took channels.
+It now waits for every recorder that the leader knows of, and a recorder that is too old exits as a gateway does.
+
 ## Limits
 
 A referee that has been down for over 30 s does not hold up `finalize`. When it returns, `status` names it as too old.
