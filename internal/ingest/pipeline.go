@@ -99,7 +99,7 @@ type Segment struct {
 	Upload func() *playlist.UploadPart
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
-	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Pinned, or the publisher did not say.
+	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Pinned, or came whole.
 	Began time.Time
 	// Sole, if set, may be called once the stream has ended. It gives the publisher's word that no other gateway was sent the trailer.
 	Sole func() bool

@@ -33,6 +33,8 @@ type gateway struct {
 	ingesttest.Lenient
 	conns  chan net.Conn
 	closed chan struct{}
+	// handler is the http.Handler of its present process.
+	handler atomic.Value
 
 	mu sync.Mutex
 	behaviour
@@ -40,6 +42,8 @@ type gateway struct {
 	ages     []time.Duration
 	starts   []ingest.Start
 	headers  []proof.Header
+	// firstFrames is how it dated each segment that was still arriving.
+	firstFrames []time.Time
 	// followed sums the time for which segments were arriving.
 	followed time.Duration
 	// accepted counts connections, and heartbeats the interim replies.
@@ -85,6 +89,18 @@ func (g *gateway) set(b behaviour) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.behaviour = b
+}
+
+// restart gives the gateway a new clock.
+func (g *gateway) restart() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.firstFrames = nil
+	g.handler.Store(httppush.New(ingest.NewServer(g), g))
+}
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	g.handler.Load().(http.Handler).ServeHTTP(w, r)
 }
 
 func (g *gateway) get() behaviour {
@@ -152,7 +168,9 @@ func (g *gateway) End(context.Context, string, uint64, proof.Position) error { r
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
 	arriving, began := s.Stream.Snapshot().Trailer == nil, time.Now()
 	g.mu.Lock()
-	g.headers = append(g.headers, s.Header)
+	if g.headers = append(g.headers, s.Header); arriving {
+		g.firstFrames = append(g.firstFrames, s.Began)
+	}
 	b := g.behaviour
 	g.mu.Unlock()
 	if arriving && b.refusal != nil {
@@ -198,7 +216,8 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		byAddress := map[string]*gateway{}
 		for i := range size {
 			g := &gateway{conns: make(chan net.Conn), closed: make(chan struct{})}
-			server := &http.Server{Handler: httppush.New(ingest.NewServer(g), g)}
+			g.restart()
+			server := &http.Server{Handler: g}
 			go server.Serve(g) //nolint:errcheck // It returns when it is closed.
 			defer server.Close()
 			address := fmt.Sprintf("gateway-%d.test:80", i)

@@ -101,7 +101,7 @@ func (b *body) addTrailer(t *push.Trailer, mediaBytes uint32) error {
 	}
 	// An age stands still while a request lies in a socket. This comes after the media, or the sender of much might never read the answer.
 	if t.Ingested.Run != b.incarnation {
-		return fmt.Errorf("%w: it cannot tell how long the request waited; date the segment by this reply's %s", ingest.ErrUnavailable, push.HeaderClock)
+		return errOtherClock
 	}
 	b.whole, b.sole = true, t.Sole
 	b.stream.End(nil, segment.Trailer{Source: t.Source, Ingested: ingested})

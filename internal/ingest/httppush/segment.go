@@ -15,10 +15,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A header that took longer than staleAfter to come may have lain in the socket while its publisher went elsewhere.
-// Nothing is bought for it until its trailer tells its age.
-const staleAfter = time.Second
-
 // clockError covers how far a publisher's reading of this gateway's clock is behind on an idle link.
 const clockError = 50 * time.Millisecond
 
@@ -103,14 +99,11 @@ func (s *server) submitBody(r *http.Request, from sender, progress *progress) (r
 	}
 	seg := ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
-		Began: b.firstFrame(r), Sole: func() bool { return b.sole }, Delegated: s.delegated(), Local: from.local,
+		Sole: func() bool { return b.sole }, Delegated: s.delegated(), Local: from.local,
 	}
-	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(b.sentMs)*time.Millisecond > staleAfter {
-		s.gateway.Note(r.Context(), &seg)
-		for !b.whole {
-			if err := b.next(); err != nil {
-				return ingest.Result{}, err
-			}
+	if !b.whole {
+		if err := b.date(r, &seg); err != nil {
+			return ingest.Result{}, err
 		}
 	}
 	result, err = b.submit(r.Context(), progress, seg)
@@ -137,14 +130,6 @@ func (b *body) begin() (*push.Trailer, uint32, error) {
 	return nil, 0, malformed("it begins with a chunk; send its header first")
 }
 
-// firstFrame dates a segment by its publisher's reading of our clock, since a full link may have held its first chunk up for seconds.
-func (b *body) firstFrame(r *http.Request) time.Time {
-	if sent, ok := push.ParseReading(r.Header.Get(push.HeaderClock)); ok && sent.Run == b.incarnation && !b.whole {
-		return b.began.Add(min(sent.Since, time.Since(b.began)) - time.Duration(b.sentMs)*time.Millisecond)
-	}
-	return time.Time{}
-}
-
 // submit reads the rest of the body while the pipeline has the segment.
 func (b *body) submit(ctx context.Context, progress *progress, seg ingest.Segment) (ingest.Result, error) {
 	if b.whole {
@@ -154,9 +139,8 @@ func (b *body) submit(ctx context.Context, progress *progress, seg ingest.Segmen
 	}
 	nominalMs := min(b.header.NominalMs, proof.MaxDurationMs)
 	toCome := time.Duration(max(nominalMs, b.last.Ms+1)-b.last.Ms) * time.Millisecond
-	if !seg.Began.IsZero() { // Its publisher expects a sign at its own end of the segment, however long the header was held up.
-		toCome = max(min(toCome, time.Until(seg.Began.Add(time.Duration(nominalMs)*time.Millisecond))+clockError), time.Millisecond)
-	}
+	// Its publisher expects a sign at its own end of the segment, however long the header was held up.
+	toCome = max(min(toCome, time.Until(seg.Began.Add(time.Duration(nominalMs)*time.Millisecond))+clockError), time.Millisecond)
 	progress.submitted(b.header.Channel, toCome)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -16,6 +16,17 @@ The records have no request headers, so this is inferred. Two of the three gatew
 
 It is the product's. In the last two, the lab's own publisher was also 2.5 and 2.9 s late with its last byte, and no read more than 6 s after that byte was wrong. The audit counts from the time that the publisher claims, as the product should.
 
-**Why it stays.** Treating every undated header as old would hold the first segment after each move until its trailer. The cure is for a publisher to learn the clock as it dials, or for the gateway to use the kernel's time of arrival.
+**A wrong guess.** A publisher that has just moved does have a reading: it asks for the clock before its first segment. The first test paused a gateway that its sender had never met, and found work begun before the trailer.
+But there only the question about the clock had waited. The header that followed was fresh, and rightly dated. The fault needs a restart, after which the publisher holds a reading of the *old* process's clock, and the gateway ignored it.
 
-**Test.** `TestAHeaderAgesInTheSocketOfAGatewayThatItsSenderNeverMet`, which is marked. It shows the old header being taken for a fresh one.
+**Fix.** A header that is dated by another process's clock is refused, as such a trailer already was. The refusal carries the new clock, and every released publisher then sends the segment again at once. That costs one round trip, at the segment's first frame.
+The refused position is noted, in case its publisher never comes back. That note, and a request with no date at all, is dated by when the kernel last received a byte of it. A later note with an earlier date is no longer dropped as a repeat.
+
+| Option | Why not |
+|---|---|
+| Hold every undated header until its trailer | The first segment after each restart would wait for a whole transcode: 400 ms against 50 in the test |
+| Only the kernel's time | It dates the last byte and not the first, so it can be 2 s late, and it misses a wait on the link |
+| A new record that dates the header in mid-request | Released publishers would not send it |
+
+**Tests.** `TestAHeaderAgesInTheSocketOfAGatewayThatItsSenderNeverMet` now asserts the date itself, at a new address and after a restart. Only the second failed before the fix.
+`TestAGatewayThatHasRestartedHasItsFirstSegmentFromTheFirstFrame` shows that the wait is unchanged, and `TestAHeaderWithoutOurClockIsDatedByTheKernel` covers a publisher that is gone.
