@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/pipeline"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
@@ -41,6 +42,7 @@ type gateway struct {
 	docket  *docket.Docket
 	readers *readers.Queue
 	homes   *playlink.Homes
+	live    *hls.Handler
 	cores   cores.Governor
 	memory  *budget.Budget
 	// intake feeds the pipeline. encoders holds those of this gateway's own ports, and sends their segments through gateways.
@@ -127,6 +129,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
+	g.live = g.newLiveRoute()
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
 	g.uploads = upload.New(g.intake, &g.Pipeline, g.id.Certificate.Name, peers.NewForwarder(g.Peers))
 	g.intake.ReportEncoders, g.Channels.AskEncoders = g.Playlists.ReportEncoders, g.Playlists.ReportEncoders

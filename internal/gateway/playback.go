@@ -2,21 +2,25 @@ package gateway
 
 import (
 	"github.com/tombola-live/tombola/internal/gateway/hls"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/playauth"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/gateway/vod"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
-// playback returns the router of all that viewers fetch.
-func (g *gateway) playback() *viewers.Router {
-	live := &hls.Handler{
-		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist,
+func (g *gateway) newLiveRoute() *hls.Handler {
+	return &hls.Handler{
+		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
 		// Each held request has a slot. Half are left for the channels of other playlist groups, and for senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	}
+}
+
+// playback returns the router of all that viewers fetch.
+func (g *gateway) playback() *viewers.Router {
 	recorded := vod.New(g.Registry, library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()), g.memory)
-	routes := map[string]viewers.Route{"hls": live, "vod": recorded}
-	gate := playauth.Gate{Registry: g.Registry, Current: live.Current}
+	routes := map[string]viewers.Route{"hls": g.live, "vod": recorded}
+	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current}
 	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Turn: g.readers.Turn}
 }

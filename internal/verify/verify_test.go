@@ -73,7 +73,10 @@ type cdn func(path string, body []byte, fetch func(path string) []byte) []byte
 func serve(t *testing.T, alter cdn) string {
 	b := newBroadcast()
 	gateway := http.Handler(&viewers.Router{
-		Routes:    map[string]viewers.Route{"hls": &hls.Handler{Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }}},
+		Routes: map[string]viewers.Route{"hls": &hls.Handler{
+			Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Clock: func(string) playlist.Time { return 0 },
+			SeenElsewhere: func(context.Context, string, proof.Position) (*playlist.View, playlist.Time) { return nil, 0 },
+		}},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	})

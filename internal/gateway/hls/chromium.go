@@ -84,7 +84,7 @@ func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page 
 	if err != nil {
 		return p
 	}
-	return h.pages.of(channel, view)
+	return h.pages.of(channel, view, h.Clock(channel))
 }
 
 // endsInBurst reports whether two entries were lately listed together, as they are behind one that was late.

@@ -21,6 +21,7 @@ type origin struct {
 	err     error
 	changed chan struct{}
 	reads   int
+	clock   playlist.Time
 	busy    bool
 	lent    int
 	blobs   map[proof.Hash][]byte
@@ -37,6 +38,8 @@ func newOrigin() *origin {
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
+	o.route.SeenElsewhere = func(context.Context, string, proof.Position) (*playlist.View, playlist.Time) { return nil, 0 }
+	o.route.Clock = func(string) playlist.Time { return o.clock }
 	o.handler = &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": o.route},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },

@@ -50,6 +50,10 @@ type Handler struct {
 	AwaitGroup func(ctx context.Context, channel string) bool
 	// MaxHeld is how many requests may wait so.
 	MaxHeld int
+	// SeenElsewhere returns another gateway's LastSeen if that has the position, or else nil.
+	SeenElsewhere func(ctx context.Context, channel string, position proof.Position) (*playlist.View, playlist.Time)
+	// Clock reads the clock of a channel's playlist group.
+	Clock func(channel string) playlist.Time
 
 	pages pages
 	held  atomic.Int64
@@ -96,7 +100,7 @@ func (h *Handler) read(ctx context.Context, channel string, wait *proof.Position
 	} else if err != nil {
 		return nil, viewers.ErrNotCurrent
 	}
-	p := h.pages.of(channel, view)
+	p := h.pages.of(channel, view, h.Clock(channel))
 	if wait != nil && !p.satisfies(*wait) {
 		return nil, errLate
 	}
@@ -209,20 +213,18 @@ func (h *Handler) serveProof(r *viewers.Request, channel, number string) error {
 	return h.serveBlob(r, viewers.Proof, channel, entry, entry.Proof, proofBytes)
 }
 
-// entry finds a position that is listed or was lately. A decision is final, so an old page serves as well as a current one.
+// entry finds a position that is listed or was lately.
 func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.Entry, error) {
 	n, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return nil, viewers.ErrNoFile
 	}
 	position := proof.Position(n)
-	p := h.pages.last(channel)
-	if p == nil || position >= p.view.Next() {
-		if p, err = h.readThroughOutage(ctx, channel); err != nil {
-			return nil, err
-		}
+	p, err := h.pageListing(ctx, channel, position)
+	if err != nil {
+		return nil, err
 	}
-	if entry := p.entry(position); entry != nil {
+	if entry := entryAt(p.view, position); entry != nil {
 		return entry, nil
 	}
 	return nil, errNoSegment

@@ -152,10 +152,10 @@ func TestUnreadChannelsAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c pages
 		view := new(playlist.View)
-		c.of("unread", view)
+		c.of("unread", view, 0)
 		for range 2 {
 			time.Sleep(generationAge + time.Second)
-			c.of("read", view)
+			c.of("read", view, 0)
 		}
 		require.Nil(t, c.last("unread"))
 		require.NotNil(t, c.last("read"))

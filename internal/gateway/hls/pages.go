@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
@@ -20,6 +21,8 @@ type page struct {
 	read, view *playlist.View
 	// since is when this gateway first saw its last position.
 	since time.Time
+	// readAt is the group's clock when the view was last read.
+	readAt atomic.Uint64
 	// public is the page for a viewer without a token. It is nil while the channel is private.
 	public       *page
 	multivariant [forms]func() []byte
@@ -44,6 +47,8 @@ func newPage(read *playlist.View) *page {
 	}
 	return p
 }
+
+func (p *page) currentAt() playlist.Time { return playlist.Time(p.readAt.Load()) }
 
 // seenBy leaves out, for a viewer without a token, what was listed before the channel turned public.
 func (p *page) seenBy(r *viewers.Request) *page {
@@ -70,11 +75,11 @@ func (p *page) satisfies(position proof.Position) bool {
 	return p.view.Ended || position < p.view.Next()
 }
 
-// entry returns a position that is listed or was lately, or nil. A gap has nothing to fetch.
-func (p *page) entry(position proof.Position) *playlist.Entry {
-	entries, i := p.view.Entries, position-p.view.First
-	if position < p.view.First {
-		entries, i = p.view.Removed, i+proof.Position(len(p.view.Removed))
+// entryAt returns a position that is listed or was lately, or nil. A gap has nothing to fetch.
+func entryAt(view *playlist.View, position proof.Position) *playlist.Entry {
+	entries, i := view.Entries, position-view.First
+	if position < view.First {
+		entries, i = view.Removed, i+proof.Position(len(view.Removed))
 	}
 	if i >= proof.Position(len(entries)) || entries[i].Gap() {
 		return nil
@@ -95,7 +100,7 @@ func (c *pages) last(channel string) *page {
 	return cmp.Or(c.young[channel], c.old[channel])
 }
 
-func (c *pages) of(channel string, view *playlist.View) *page {
+func (c *pages) of(channel string, view *playlist.View, currentAt playlist.Time) *page {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p := cmp.Or(c.young[channel], c.old[channel])
@@ -108,5 +113,6 @@ func (c *pages) of(channel string, view *playlist.View) *page {
 		}
 	}
 	c.young[channel] = p
+	p.readAt.Store(uint64(currentAt))
 	return p
 }

@@ -1,4 +1,4 @@
-# A gateway needs the ledger for a segment that it has not seen listed
+# A gateway needed the ledger for a segment that it had not seen listed
 
 **How it shows.** `many-gateways-squeezed` had 490 findings of P9. That run's record was not kept, so the scenario was run again, smaller, on four cores.
 
@@ -15,6 +15,20 @@ The record has no body of the 503, and the segment's first holder had just died,
 
 **Cause.** It is the product's, and the audit is right. A gateway learns that a segment is listed, whether it is private, and who holds it from the playlist group alone. A viewer whose reload times out moves to another gateway, which cannot ask.
 
-**Why it stays.** Holders have a segment's bytes before it is listed. Serving by hash alone would give out unchecked or private output. A cure must let the gateway get the decided entry from one that has seen it, which is safe since a decision is final.
+**Fix.** A listing is final, so any gateway's view that has the position proves it, with its hashes, its holders and whether it is private.
+When a read has failed, or taken 250 ms, the gateway asks the others for their last view, four at a time, while it goes on waiting for the ledger. It keeps the answer, so a channel costs one search. Playlists are never served from such a view.
 
-**Test.** `TestAGatewayThatHasNotSeenAListingServesItsBytesWithoutTheLedger`, which is marked.
+| Option | Why not |
+|---|---|
+| Serve by hash alone | Holders have the bytes before they are listed, so it would give out unchecked or private output |
+| Ask only the holders | The asker does not know who they are, and a holder does not learn of the listing unless it has viewers |
+| Ask only the group's homes | Up to ten gateways, each is a home. Beyond that, a read passes over homes that are slow, as they are in a squeeze |
+| Tell every gateway of every listing | Work for each segment would grow with the number of gateways |
+| Sign the listing into the URL | It changes today's playlists, and a proof's URL has no room for it |
+
+**Found on the way.** An old view served a segment for as long as a holder had it, which can be longer than the manual tells an operator to wait before purging a cache. A view that is not current now serves an entry only until 20 s after its time, by the group's clock.
+
+**What stays.** A token cannot be judged without the ledger, since P12 comes first. If the only gateway that saw a listing dies during the outage, the request waits for the ledger.
+A gateway asks at most 500 questions a second, since viewers can ask for positions that nobody has seen.
+
+**Tests.** `TestAGatewayThatHasNotSeenAListingServesItsBytesWithoutTheLedger`, `TestAnOldViewOpensNothingPrivateOrAgedOut`, and on real processes `TestEveryGatewayServesAListedSegmentWhileTheLedgerIsFrozen`.

@@ -1,0 +1,141 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file lets a gateway that cannot read a playlist learn of a listing from one that has seen it.
+
+const (
+	seenPath = "/seen/1"
+	// currentHeader has the group's clock when the view was current.
+	currentHeader = "Tombola-Current-At"
+	// asksPerSecond bounds what viewers can make this gateway ask of others, since they may ask for positions that nobody has seen.
+	asksPerSecond = 500
+	// A search ends after searchLimit, and gives each gateway answerLimit.
+	searchLimit, answerLimit = 6 * time.Second, 2 * time.Second
+)
+
+// A Search asks the other gateways for views of playlists.
+type Search struct {
+	names    func() []string
+	forward  func(name string, r *http.Request) (*http.Response, error)
+	budget   *rate.Limiter
+	searches singleflight.Group
+}
+
+type sighting struct {
+	view      *playlist.View
+	currentAt playlist.Time
+}
+
+// NewSearch returns one with connections of its own, so that no question waits behind an upload.
+func NewSearch(w *Watch) *Search {
+	names := func() (names []string) {
+		for _, peer := range w.others() {
+			names = append(names, peer.GetName())
+		}
+		return names
+	}
+	return &Search{names: names, forward: NewForwarder(w).Forward, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
+}
+
+// Seen returns a view of any age that has the position, and when it was current. It is nil if no gateway that answers has one.
+func (s *Search) Seen(ctx context.Context, channel string, position proof.Position) (*playlist.View, playlist.Time) {
+	question := fmt.Sprintf("%s?channel=%s&position=%d", seenPath, url.QueryEscape(channel), position)
+	select {
+	case result := <-s.searches.DoChan(question, func() (any, error) { return s.askAll(question), nil }):
+		found := result.Val.(*sighting)
+		return found.view, found.currentAt
+	case <-ctx.Done():
+		return nil, 0
+	}
+}
+
+// askAll asks a few gateways at a time, until one has an answer. Any may be the only one that a viewer has read from.
+func (s *Search) askAll(question string) *sighting {
+	ctx, cancel := context.WithTimeout(context.Background(), searchLimit)
+	defer cancel()
+	var found atomic.Pointer[sighting]
+	found.Store(new(sighting))
+	var asks errgroup.Group
+	asks.SetLimit(askedPeers)
+	names := s.names()
+	for _, i := range rand.Perm(len(names)) {
+		asks.Go(func() error {
+			seen, err := s.ask(ctx, names[i], question)
+			if seen != nil {
+				found.Store(seen)
+				cancel()
+			}
+			return err
+		})
+	}
+	_ = asks.Wait() // Without an answer, the viewer waits for the ledger.
+	return found.Load()
+}
+
+func (s *Search) ask(ctx context.Context, name, question string) (*sighting, error) {
+	if err := s.budget.Wait(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, question, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.forward(name, request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusOK {
+		return nil, err
+	}
+	whole, err := playlist.DecodeChange(body)
+	if err != nil {
+		return nil, err
+	}
+	view, _ := whole.Merge(nil)
+	currentAt, err := strconv.ParseUint(response.Header.Get(currentHeader), 10, 64)
+	return &sighting{view, playlist.Time(currentAt)}, err
+}
+
+// WithSeen adds to a link port's handler the answers to other gateways' searches. lastSeen may return nil.
+func WithSeen(next http.Handler, lastSeen func(channel string) (*playlist.View, playlist.Time)) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.HandleFunc("GET "+seenPath, func(w http.ResponseWriter, r *http.Request) {
+		if identity.PeerOf(*r.TLS).Role != proof.RoleGateway {
+			http.Error(w, "only a gateway may ask for playlists", http.StatusForbidden)
+			return
+		}
+		position, err := strconv.ParseUint(r.FormValue("position"), 10, 64)
+		view, currentAt := lastSeen(r.FormValue("channel"))
+		if err != nil || view == nil || view.Next() <= proof.Position(position) {
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+		w.Header().Set(currentHeader, fmt.Sprint(currentAt))
+		_, _ = w.Write(view.Since(0)) // It fails only if the caller has left.
+	})
+	return mux
+}
