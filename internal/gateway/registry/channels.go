@@ -95,8 +95,8 @@ func (d *Registry) MayExist(ctx context.Context, name string) bool {
 		return true
 	}
 	defer d.Want(name)()
-	d.Refresh(ctx) // It may be moments old, and already showing at another gateway.
-	return d.Channel(name) != nil || !d.Knows(name)
+	confirmed := d.Confirm(ctx) // It may be moments old, and already showing at another gateway.
+	return !confirmed || d.Channel(name) != nil || !d.Knows(name)
 }
 
 // Keep says that a sender has just shown a channel's key. Neither viewers nor other channels' changes can then push it out.

@@ -26,7 +26,8 @@ When a read has failed, or taken 250 ms, the gateway asks the others for their l
 | Tell every gateway of every listing | Work for each segment would grow with the number of gateways |
 | Sign the listing into the URL | It changes today's playlists, and a proof's URL has no room for it |
 
-**Found on the way.** An old view served a segment for as long as a holder had it, which can be longer than the manual tells an operator to wait before purging a cache. A view that is not current now serves an entry only until 20 s after its time, by the group's clock.
+**Found on the way.** An old view served a segment for as long as a holder had it, which can be longer than the manual tells an operator to wait before purging a cache. A view that is not current now serves an entry only until 20 s after it was last known to be listed, by the group's clock.
+The test on real processes then got a 404, "no such channel", which caches may keep. The channel was a moment old, and the gateway took a failed read of the ledger as word that it did not exist. Only a read that succeeds says that now.
 
 **What stays.** A token cannot be judged without the ledger, since P12 comes first. If the only gateway that saw a listing dies during the outage, the request waits for the ledger.
 A gateway asks at most 500 questions a second, since viewers can ask for positions that nobody has seen.
