@@ -198,7 +198,7 @@ func (n *simNetwork) apply(cmd *pb.Command) (result playlist.Result) {
 }
 
 func (n *simNetwork) follow() {
-	encoded, _ := n.machine.Since(ingest.ChannelOf(key), 0)
+	encoded, _ := n.machine.Since(ingest.ChannelOf(key), playlist.Cursor{})
 	change, err := playlist.DecodeChange(encoded)
 	assert.NoError(n.t, err)
 	n.view, _ = change.Merge(nil)

@@ -22,10 +22,10 @@ const (
 	linkWait, linkPoll = 300 * time.Millisecond, 25 * time.Millisecond
 )
 
-// ask puts r to one link after another, and returns the first yes. It moves on when a peer refuses or
+// ask puts a request to one link after another, and returns the first yes. It moves on when a peer refuses or
 // goes silent, but still takes a late answer, so a wrong suspicion costs only a second request.
 // The error is errRefused only if all refused.
-func ask(ctx context.Context, links []*link, r request, patience time.Duration) (answer, error) {
+func ask(ctx context.Context, links []*link, patience time.Duration, requestFor func(*link) request) (answer, error) {
 	if len(links) == 0 || ctx.Err() != nil {
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
@@ -40,7 +40,7 @@ func ask(ctx context.Context, links []*link, r request, patience time.Duration) 
 			switch l := links[0]; {
 			case hasDeadline && l.answering() && l.queued() > time.Until(deadline):
 				failure = errSilent // It would come too late, and hold up those behind it.
-			case l.send(r, answers):
+			case l.send(requestFor(l), answers):
 				slowPeers.Add(float64(min(len(owing), 1)))
 				owing, asked, hopeful = append(owing, l), time.Now(), true
 			default:
@@ -89,17 +89,24 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 	return links[:min(n, len(links))]
 }
 
-// copyTo gives seg to one of links, and tells it who has the other copy.
-func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation) (answer, error) {
-	head := &copyRequest{
-		id: seg.id, channel: seg.channel, position: seg.position, until: seg.until, lingerUntil: seg.lingerUntil,
-		partner: partner, blobs: make([]blobHead, len(seg.blobs)),
-	}
-	payload := make([][]byte, len(seg.blobs))
-	for i, b := range seg.blobs {
-		head.blobs[i], payload[i] = blobHead{b.Hash, uint32(len(b.Data))}, b.Data
-	}
-	return ask(ctx, links, request{kindCopy, head, payload}, copyPatience)
+// copyTo gives seg to one of links, and tells it who has the other copy. It sends no blob to the gateway at which that is held already.
+func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, heldAt map[proof.Hash]incarnation) (answer, error) {
+	return ask(ctx, links, copyPatience, func(l *link) request {
+		head := &copyRequest{
+			id: seg.id, channel: seg.channel, position: seg.position, until: seg.until, lingerUntil: seg.lingerUntil,
+			partner: partner, part: seg.part, blobs: make([]blobHead, len(seg.blobs)),
+		}
+		var payload [][]byte
+		for i, b := range seg.blobs {
+			if heldAt[b.Hash] == l.incarnation {
+				head.blobs[i] = blobHead{hash: b.Hash, held: true}
+				continue
+			}
+			head.blobs[i] = blobHead{hash: b.Hash, slices: b.Slices, dataBytes: uint32(len(b.Data)), suffixBytes: uint32(len(b.Suffix))}
+			payload = append(payload, b.Data, b.Suffix)
+		}
+		return request{kindCopy, head, payload}
+	})
 }
 
 // fetch asks the named holders, and then the others in the order in which copies are handed on.
@@ -120,7 +127,7 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 	preferring(links[:named], 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
 	depth := max(searchDepth, len(slices.DeleteFunc(slices.Clone(links[named:]), func(l *link) bool { return !l.answering() })))
 	links = preferring(links[:named+len(preferring(links[named:], depth, (*link).answering))], len(links), (*link).answering)
-	a, err := ask(ctx, links, request{kind: kindFetch, head: &fetchRequest{channel, hash}}, fetchPatience)
+	a, err := ask(ctx, links, fetchPatience, func(*link) request { return request{kind: kindFetch, head: &fetchRequest{channel, hash}} })
 	if unlinked && errors.Is(err, errRefused) {
 		err = errNoLink
 	}

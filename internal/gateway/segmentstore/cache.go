@@ -32,6 +32,8 @@ type segment struct {
 	position           proof.Position
 	blobs              []Blob
 	until, lingerUntil playlist.Time
+	// part says that it is from a HoldPart.
+	part bool
 	custody
 }
 
@@ -41,13 +43,15 @@ type custody struct {
 	copying bool
 	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, or viewers still download it.
 	held, spare bool
+	// absorbed says that it is a part, and that its whole segment has taken its place.
+	absorbed bool
 	// viewers has a function for each download, which cuts it off.
 	viewers map[*func()]struct{}
 }
 
 func (seg *segment) cost() (bytes int64) {
 	for _, b := range seg.blobs {
-		bytes += int64(len(b.Data)) + blobOverhead
+		bytes += int64(len(b.Data)+len(b.Suffix)) + blobOverhead
 	}
 	return bytes
 }
@@ -65,7 +69,7 @@ type shelf struct {
 // replacement returns the first held segment that pushes seg out of the last few of its playlist, or nil.
 func (sh *shelf) replacement(seg *segment) *segment {
 	for _, later := range sh.segments {
-		if later.held && later.position >= seg.position+playlist.MinEntries {
+		if later.held && !later.part && later.position >= seg.position+playlist.MinEntries {
 			return later
 		}
 	}
@@ -80,7 +84,7 @@ func (sh *shelf) mayBeListed(seg *segment, now playlist.Time) bool {
 // expired reports whether no viewer can need a segment. One that has overstayed lingers while its replacement is listed.
 func (sh *shelf) expired(seg *segment, now playlist.Time) bool {
 	if now <= seg.lingerUntil {
-		return false
+		return seg.absorbed
 	}
 	if !seg.held || now > seg.until.Add(playlist.Overstay+lingerMargin) {
 		return true
@@ -141,7 +145,11 @@ func (c *cache) hold(seg *segment) bool {
 		}
 		return true
 	}
-	if c.heldBytes.Load()+seg.cost() > c.limit {
+	more := seg.cost()
+	for _, part := range sh.partsOf(seg) {
+		more -= part.cost()
+	}
+	if c.heldBytes.Load()+more > c.limit {
 		return false
 	}
 	sh.segments, seg.held = append(sh.segments, seg), true
@@ -163,7 +171,9 @@ func (c *cache) copied(seg *segment, partner incarnation) {
 func (c *cache) forget(seg *segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.drop(seg)
+	if !seg.absorbed {
+		c.drop(seg)
+	}
 }
 
 // lend counts seg's bytes for as long as a viewer downloads them. cut ends that download, and must not block.

@@ -71,7 +71,7 @@ func TestTheCopyStaysInTheSiteWhileItCan(t *testing.T) {
 		for i := range 20 {
 			channel := fmt.Sprint("channel-", i)
 			f.readBy("far", channel)
-			f.eventually("the near one comes first", func() bool { return f.nodes["g0"].takers(&segment{channel: channel})[0].name == "near" })
+			f.eventually("the near one comes first", func() bool { return f.nodes["g0"].takers(&segment{channel: channel}, 0)[0].name == "near" })
 		}
 		f.kill("near")
 		require.Equal(t, "far", f.hold("g0", "news", 100).holders[1])

@@ -9,12 +9,12 @@ import (
 
 const (
 	protocol transport.Family = "tombola-store"
-	// maxBlobs is a whole ladder and its proof.
-	maxBlobs = proof.MaxRenditions + 1
+	// maxBlobs is a whole ladder, its parts and its proof.
+	maxBlobs = proof.MaxRenditions*(1+proof.MaxParts) + 1
 )
 
 // The backlog points at bytes that are held anyway, so it costs little memory of its own.
-var limits = transport.Limits{Head: 4 << 10, Payload: maxBlobs * proof.MaxOutputBytes, Backlog: 512 << 20}
+var limits = transport.Limits{Head: 16 << 10, Payload: 2 * (proof.MaxRenditions + 1) * proof.MaxOutputBytes, Backlog: 512 << 20}
 
 // The gateway that dialled asks. The other greets it, then answers each request in order.
 // The head of a yes or a no is a fill.
@@ -56,6 +56,7 @@ type copyRequest struct {
 	position           proof.Position
 	until, lingerUntil playlist.Time
 	partner            incarnation
+	part               bool
 	blobs              []blobHead
 }
 
@@ -67,15 +68,22 @@ func (m *copyRequest) Fields(c *canon.Codec) {
 	canon.U64(c, &m.until)
 	canon.U64(c, &m.lingerUntil)
 	canon.U64(c, &m.partner)
+	c.Bool(&m.part)
 	canon.List(c, &m.blobs, maxBlobs)
 }
 
 type blobHead struct {
-	hash  proof.Hash
-	bytes uint32
+	hash proof.Hash
+	// held says that the taker has it from an earlier copy. The rest is then empty.
+	held                   bool
+	slices                 []Slice
+	dataBytes, suffixBytes uint32
 }
 
 func (m *blobHead) Fields(c *canon.Codec) {
 	m.hash.Fields(c)
-	canon.U32(c, &m.bytes)
+	c.Bool(&m.held)
+	canon.List(c, &m.slices, proof.MaxParts)
+	canon.U32(c, &m.dataBytes)
+	canon.U32(c, &m.suffixBytes)
 }

@@ -31,7 +31,7 @@ func (s *Store) sweep() {
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))
 	s.tasks.Go(func() {
 		failed := s.inBulk(orphans, func(seg *segment) bool {
-			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation)
+			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, nil)
 			s.cache.copied(seg, taker.from.incarnation)
 			return err == nil
 		})
@@ -59,7 +59,7 @@ func (s *Store) Drain(ctx context.Context) error {
 	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
 		// The partner is the last resort: with no third gateway, it at least has the bytes.
 		takers := preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.incarnation != seg.partner && seg.fitsAt(l) })
-		_, err := copyTo(ctx, takers, seg, seg.partner)
+		_, err := copyTo(ctx, takers, seg, seg.partner, nil)
 		return err == nil
 	})
 	if failed > 0 {

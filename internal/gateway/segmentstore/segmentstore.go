@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,10 +53,12 @@ type Config struct {
 	Receiving func(bytes int) (end func(ok bool))
 }
 
-// A Blob is one rendition or one proof. Its bytes must not change once it is held.
+// A Blob is one rendition, one part or one proof. Its bytes are its Slices, its Data and its Suffix. They must not change once it is held.
 type Blob struct {
 	Hash proof.Hash
-	Data []byte
+	// Slices must be of earlier blobs.
+	Slices       []Slice
+	Data, Suffix []byte
 }
 
 // An incarnation names one Store from New until its process ends: what it took, it still has.
@@ -96,71 +99,109 @@ func New(cfg Config) *Store {
 // The last of a channel are kept for as long as they may overstay in its playlist.
 // The second holder's name is empty only in a network of one gateway.
 func (s *Store) Hold(ctx context.Context, channel string, position proof.Position, blobs []Blob) (holders [2]string, until playlist.Time, err error) {
-	if len(blobs) > maxBlobs {
-		return holders, 0, fmt.Errorf("a segment has at most %d blobs, not %d", maxBlobs, len(blobs))
+	seg := s.newSegment(channel, position, blobs)
+	if holders, err = s.holdTwice(ctx, seg); err != nil {
+		return holders, 0, err
 	}
-	until = s.cfg.Clock(channel).Add(s.cfg.Window)
+	s.cache.absorbParts(seg)
+	return holders, seg.until, nil
+}
+
+func (s *Store) newSegment(channel string, position proof.Position, blobs []Blob) *segment {
+	until := s.cfg.Clock(channel).Add(s.cfg.Window)
 	seg := &segment{
 		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, position: position, blobs: make([]Blob, 0, len(blobs)),
 		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin), custody: custody{copying: true},
 	}
 	for _, b := range blobs {
 		if seg.blob(b.Hash) < 0 { // The renditions of a stream without video are all the same bytes.
+			b.Slices = slices.Clone(b.Slices)
+			for i, slice := range b.Slices {
+				b.Slices[i].Blob = uint16(seg.blob(blobs[slice.Blob].Hash))
+			}
 			seg.blobs = append(seg.blobs, b)
 		}
 	}
+	return seg
+}
+
+func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string, err error) {
+	if len(seg.blobs) > maxBlobs {
+		return holders, fmt.Errorf("a segment has at most %d blobs, not %d", maxBlobs, len(seg.blobs))
+	}
 	if !s.cache.hold(seg) {
-		return holders, 0, ErrFull
+		return holders, ErrFull
 	}
 	var second answer
 	if !s.alone() {
-		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg), seg, s.incarnation) })
+		partsAt, partner := s.cache.copiesOfParts(seg)
+		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg, partner), seg, s.incarnation, partsAt) })
 		if err != nil {
 			s.cache.forget(seg)
 			copyFailures.Inc()
-			return holders, 0, fmt.Errorf("%w (%w)", ErrNoCopy, err)
+			return holders, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
 	}
 	s.cache.copied(seg, second.from.incarnation)
-	return [2]string{s.cfg.Self, second.from.name}, until, nil
+	return [2]string{s.cfg.Self, second.from.name}, nil
 }
 
-// Lend returns one of an entry's blobs, which the caller must not change. It counts as in use until done is called.
-// If its memory is needed before then, the store calls cut, which must end that use and must not block.
+// Lend is LendEntry, with the pieces joined.
 func (s *Store) Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error) {
+	pieces, done, err := s.LendEntry(ctx, channel, entry, hash, cut)
+	if len(pieces) == 1 {
+		return pieces[0], done, err
+	}
+	return slices.Concat(pieces...), done, err
+}
+
+// LendEntry returns the pieces of one of an entry's blobs, which the caller must not change. They count as in use until done is called.
+// If their memory is needed before then, the store calls cut, which must end that use and must not block.
+func (s *Store) LendEntry(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error) {
+	return s.lend(ctx, channel, hash, entry.Holders, entry.Until, cut)
+}
+
+// lend keeps a blob that it had to fetch for a little longer than until.
+func (s *Store) lend(ctx context.Context, channel string, hash proof.Hash, holders [2]string, until playlist.Time, cut func()) ([][]byte, func(), error) {
 	seg := s.cache.find(channel, hash, "")
 	if seg == nil {
 		select {
-		case r := <-s.fetches.DoChan(channel+string(hash[:]), func() (any, error) { return s.fetchSegment(channel, entry, hash) }):
-			if seg, err = r.Val.(*segment), r.Err; err != nil {
-				return nil, nil, err
+		case r := <-s.fetches.DoChan(channel+string(hash[:]), func() (any, error) { return s.fetchSegment(channel, hash, holders, until) }):
+			if r.Err != nil {
+				return nil, nil, r.Err
 			}
+			seg = r.Val.(*segment)
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}
 	}
-	return seg.blobs[seg.blob(hash)].Data, s.cache.lend(seg, cut), nil
+	return seg.pieces(hash), s.cache.lend(seg, cut), nil
 }
 
 // fetchSegment has a context of its own, so that one viewer who hangs up does not fail the others who wait for the same bytes.
-func (s *Store) fetchSegment(channel string, entry *playlist.Entry, hash proof.Hash) (*segment, error) {
+func (s *Store) fetchSegment(channel string, hash proof.Hash, holders [2]string, until playlist.Time) (*segment, error) {
 	if seg := s.cache.find(channel, hash, ""); seg != nil {
 		return seg, nil
 	}
-	data, err := s.Fetch(s.life, channel, entry, hash)
+	data, err := s.FetchFrom(s.life, channel, hash, holders)
 	if err != nil {
 		return nil, err
 	}
-	seg := &segment{channel: channel, blobs: []Blob{{hash, data}}, lingerUntil: entry.Until.Add(fetchedGrace)}
+	seg := &segment{channel: channel, blobs: []Blob{{Hash: hash, Data: data}}, lingerUntil: until.Add(fetchedGrace)}
 	s.cache.lend(seg, func() {})()
 	return seg, nil
 }
 
 // Fetch gets one of an entry's blobs from another gateway, and keeps no copy. It is all that a recorder uses of a store.
 func (s *Store) Fetch(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash) ([]byte, error) {
+	return s.FetchFrom(ctx, channel, hash, entry.Holders)
+}
+
+// FetchFrom is Fetch for any blob that those gateways first held.
+func (s *Store) FetchFrom(ctx context.Context, channel string, hash proof.Hash, holders [2]string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	found, err := awaitingLinks(ctx, func() (answer, error) { return s.fetch(ctx, channel, hash, entry.Holders) })
+	found, err := awaitingLinks(ctx, func() (answer, error) { return s.fetch(ctx, channel, hash, holders) })
 	if err != nil {
 		if fetchesMissed.Inc(); errors.Is(err, errRefused) {
 			return nil, ErrNotFound

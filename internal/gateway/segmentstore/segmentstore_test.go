@@ -238,7 +238,7 @@ func TestAPeerThatFreezesInMidCopyKeepsNoRoom(t *testing.T) {
 		conn := tls.Client(raw, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocol.Names()...))
 		defer conn.Close()
 		const size = 1 << 20
-		head := canon.Marshal(&copyRequest{channel: "news", blobs: []blobHead{{bytes: size}}})
+		head := canon.Marshal(&copyRequest{channel: "news", blobs: []blobHead{{dataBytes: size}}})
 		prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{byte(kindCopy)}, uint32(len(head))), size)
 		_, err = conn.Write(slices.Concat(prefix, head, make([]byte, size/8)))
 		require.NoError(t, err)
@@ -302,7 +302,7 @@ func TestAFetchGoesAroundALinkThatIsBackedUp(t *testing.T) {
 		slow := f.favourite(reader, channel)
 		f.nodes["g0"].readDelay.Store(int64(10 * time.Millisecond))
 		big := &segment{channel: channel, blobs: randomBlobs(16 << 20)}
-		go copyTo(t.Context(), []*link{slow}, big, 0) //nolint:errcheck // It only fills the link.
+		go copyTo(t.Context(), []*link{slow}, big, 0, nil) //nolint:errcheck // It only fills the link.
 		f.eventually("the copy is sent", func() bool { return owed(slow) == 1 })
 		for i, limit := range []time.Duration{fetchPatience + 200*time.Millisecond, 100 * time.Millisecond} {
 			start := time.Now()

@@ -51,7 +51,7 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
 			return err
 		}
 		if seg := s.cache.find(m.channel, m.hash, gateway); seg != nil {
-			return s.reply(conn, true, seg.blobs[seg.blob(m.hash)].Data)
+			return s.reply(conn, true, seg.pieces(m.hash)...)
 		}
 		return s.reply(conn, false)
 	case kindCopy:
@@ -83,7 +83,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	}
 	total := 0
 	for _, b := range m.blobs {
-		total += int(b.bytes)
+		total += int(b.dataBytes) + int(b.suffixBytes)
 	}
 	if total != frame.PayloadBytes {
 		return false, fmt.Errorf("a copy of %d bytes came with a payload of %d", total, frame.PayloadBytes)
@@ -95,7 +95,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	}
 	seg := &segment{
 		id: m.id, channel: m.channel, position: m.position, until: m.until, lingerUntil: m.lingerUntil,
-		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner},
+		part: m.part, blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner},
 	}
 	if seg.partner == s.incarnation {
 		seg.partner = 0
@@ -109,9 +109,18 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	defer stalled.Stop()
 	lastHeartbeat := time.Now()
 	for i, b := range m.blobs {
-		seg.blobs[i] = Blob{b.hash, make([]byte, b.bytes)}
-		for part := range slices.Chunk(seg.blobs[i].Data, heartbeatBytes) {
-			if err := conn.ReadPayload(part); err != nil {
+		if b.held {
+			held, found := s.cache.heldBlob(m.channel, b.hash)
+			if !found {
+				return false, nil
+			}
+			seg.blobs[i] = held
+			continue
+		}
+		sent := make([]byte, int(b.dataBytes)+int(b.suffixBytes))
+		seg.blobs[i] = Blob{b.hash, b.slices, sent[:b.dataBytes], sent[b.dataBytes:]}
+		for piece := range slices.Chunk(sent, heartbeatBytes) {
+			if err := conn.ReadPayload(piece); err != nil {
 				return false, err
 			}
 			if time.Since(lastHeartbeat) > heartbeatInterval {
@@ -121,6 +130,13 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 			}
 		}
 	}
+	if !seg.sound() {
+		return false, errors.New("a copy has a slice of bytes that it lacks")
+	}
+	if !s.cache.hold(seg) {
+		return false, nil
+	}
+	s.cache.absorbParts(seg)
 	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
-	return s.cache.hold(seg) && !s.draining.Load(), nil
+	return !s.draining.Load(), nil
 }

@@ -99,6 +99,8 @@ func (c *clocks) stamp(now time.Duration, b *pb.Batch) {
 		}
 		if decide := cmd.GetDecide(); decide != nil {
 			decide.Stale = known && decide.Expires != 0 && e.least(now) > decide.Expires
+		} else if add := cmd.GetAddPart(); add != nil {
+			add.Stale = known && e.least(now) > add.Expires
 		}
 	}
 }

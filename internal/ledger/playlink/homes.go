@@ -128,8 +128,8 @@ func (h *Homes) homesOf(channel string) []*homeLink {
 type fetched struct {
 	view *playlist.View
 	used time.Time
-	// queues has one for each position that readers wait to see the playlist reach, or for 0.
-	queues map[proof.Position]*fetchQueue
+	// queues has one for each point that readers wait to see the playlist reach.
+	queues map[playlist.Cursor]*fetchQueue
 }
 
 type fetchQueue struct {
@@ -146,11 +146,15 @@ type fetch struct {
 
 // Read is Client.Read, by way of a home unless this gateway is one.
 func (h *Homes) Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error) {
+	return h.readTo(ctx, channel, reachFor(wait))
+}
+
+func (h *Homes) readTo(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	if len((*h.byGroup.Load())[h.client.Group(channel)]) == 0 || len(channel) > playlist.MaxNameBytes || h.client.Down(channel) {
-		return h.client.Read(ctx, channel, wait)
+		return h.client.group(channel).readTo(ctx, channel, reach)
 	}
 	for {
-		f := h.join(channel, reachFor(wait))
+		f := h.join(channel, reach)
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -163,12 +167,12 @@ func (h *Homes) Read(ctx context.Context, channel string, wait *proof.Position) 
 }
 
 // join returns a fetch that has not been sent yet.
-func (h *Homes) join(channel string, reach proof.Position) *fetch {
+func (h *Homes) join(channel string, reach playlist.Cursor) *fetch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	c := h.fetched[channel]
 	if c == nil {
-		c = &fetched{queues: map[proof.Position]*fetchQueue{}}
+		c = &fetched{queues: map[playlist.Cursor]*fetchQueue{}}
 		h.fetched[channel] = c
 	}
 	c.used = time.Now()
@@ -196,7 +200,7 @@ func (h *Homes) join(channel string, reach proof.Position) *fetch {
 }
 
 // sendNext needs h.mu.
-func (h *Homes) sendNext(channel string, c *fetched, reach proof.Position) {
+func (h *Homes) sendNext(channel string, c *fetched, reach playlist.Cursor) {
 	q := c.queues[reach]
 	f, have := q.next, c.view
 	q.next, q.out = nil, q.out+1
@@ -215,11 +219,11 @@ func (h *Homes) sendNext(channel string, c *fetched, reach proof.Position) {
 	}()
 }
 
-// fetch returns a current view that reaches a position. have is the copy as it was before the fetch began.
-func (h *Homes) fetch(channel string, c *fetched, have *playlist.View, reach proof.Position) (*playlist.View, error) {
+// fetch returns a current view that reaches a point. have is the copy as it was before the fetch began.
+func (h *Homes) fetch(channel string, c *fetched, have *playlist.View, reach playlist.Cursor) (*playlist.View, error) {
 	homes := h.homesOf(channel)
 	for _, home := range homes[:min(len(homes), maxTries)] {
-		change, err := home.fetch(h.client.Group(channel), fetchRequest{Channel: channel, Next: nextOf(have), Reach: reach})
+		change, err := home.fetch(h.client.Group(channel), fetchRequest{Channel: channel, Have: endOf(have), Reach: reach})
 		if errors.Is(err, ErrUnavailable) {
 			continue
 		} else if err != nil {
@@ -244,11 +248,11 @@ func (h *Homes) merge(c *fetched, have *playlist.View, change *playlist.Change) 
 	return c.view
 }
 
-func nextOf(view *playlist.View) proof.Position {
+func endOf(view *playlist.View) playlist.Cursor {
 	if view == nil {
-		return 0
+		return playlist.Cursor{}
 	}
-	return view.Next()
+	return view.End()
 }
 
 // sweep drops the copies that nobody reads, and those of groups that are down, which may come back from a backup.

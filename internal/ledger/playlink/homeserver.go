@@ -30,15 +30,15 @@ type fetchRequest struct {
 	// ID counts a link's requests from 1.
 	ID      uint64
 	Channel string
-	// Next is the first position that the gateway lacks. The answer waits until the playlist has every position before Reach.
-	Next, Reach proof.Position
+	// Have is how far the gateway's copy goes. The answer waits until the playlist has all that is behind Reach.
+	Have, Reach playlist.Cursor
 }
 
 func (r *fetchRequest) Fields(c *canon.Codec) {
 	canon.U64(c, &r.ID)
 	c.String(&r.Channel)
-	canon.U64(c, &r.Next)
-	canon.U64(c, &r.Reach)
+	cursorFields(c, &r.Have)
+	cursorFields(c, &r.Reach)
 }
 
 // A fetchAnswer with no ID is a sign of life.
@@ -184,7 +184,7 @@ func (h *Homes) answer(ctx context.Context, g *guest, r *fetchRequest) {
 	var change []byte
 	view, err := h.client.readFor(ctx, r.Channel, r.Reach)
 	if err == nil {
-		change = view.Since(r.Next)
+		change = view.Since(r.Have)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

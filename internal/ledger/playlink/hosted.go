@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // A caller is where an answer goes. The zero value is the node itself, which wants none.
@@ -30,8 +29,8 @@ func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
 // A subscription is the gateways that watch one channel.
 type subscription struct {
 	watchers []caller
-	// next is the first position that has not been pushed to them.
-	next proof.Position
+	// pushed is how far they have been sent it.
+	pushed playlist.Cursor
 }
 
 // hosted is one playlist group on a ledger node. It pushes changes while it applies them,
@@ -109,7 +108,7 @@ func (g *hosted) push(channel string) {
 		return
 	}
 	var change []byte
-	if change, a.next = g.machine.Since(channel, a.next); change == nil {
+	if change, a.pushed = g.machine.Since(channel, a.pushed); change == nil {
 		return
 	}
 	changesPushed.Add(float64(len(a.watchers)))
@@ -137,8 +136,8 @@ func (g *hosted) watch(conn *transport.Conn, r *watchRequest) error {
 	}
 	watcher := caller{writeBatcher: g.server.writeBatcher, conn: conn, ref: r.ref}
 	a.watchers = append(a.watchers, watcher)
-	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
-		a.next = next
+	if change, end := g.machine.Since(r.Channel, r.Have); change != nil {
+		a.pushed = end
 		changesPushed.Inc()
 		watcher.tell(kindChange, change)
 	}

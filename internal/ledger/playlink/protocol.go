@@ -73,15 +73,20 @@ func (r *ref) Fields(c *canon.Codec) {
 type watchRequest struct {
 	ref
 	Channel string
-	// Next is the first position that the gateway lacks.
-	Next proof.Position
+	// Have is how far the gateway's copy goes.
+	Have playlist.Cursor
 }
 
 func (w *watchRequest) Fields(c *canon.Codec) {
 	w.ref.Fields(c)
 	c.String(&w.Channel)
-	canon.U64(c, &w.Next)
+	cursorFields(c, &w.Have)
 	c.Require(len(w.Channel) <= playlist.MaxNameBytes)
+}
+
+func cursorFields(c *canon.Codec, cursor *playlist.Cursor) {
+	canon.U64(c, &cursor.Position)
+	canon.U8(c, &cursor.Parts)
 }
 
 // A place is one position of a channel.

@@ -46,7 +46,7 @@ type watch struct {
 type reader struct {
 	watch  *watch // nil once it is finished
 	index  int    // in watch.readers
-	next   proof.Position
+	reach  playlist.Cursor
 	after  uint64 // the last id when the read began
 	began  int    // tick
 	proven bool
@@ -57,30 +57,30 @@ type reader struct {
 // content reports whether the copy, if it is current, answers the read.
 func (r *reader) content() bool {
 	v := r.watch.view
-	return v == nil || v.Ended || v.Next() >= r.next
+	return v == nil || v.Ended || v.End().Compare(r.reach) >= 0
 }
 
-// reachFor returns the position after the one that a read waits for, or 0.
-func reachFor(wait *proof.Position) proof.Position {
+// reachFor returns the point after the position that a read waits for, if any.
+func reachFor(wait *proof.Position) playlist.Cursor {
 	if wait == nil {
-		return 0
+		return playlist.Cursor{}
 	}
-	return max(*wait+1, *wait) // The last position must not wrap to the first.
+	return playlist.Cursor{Position: max(*wait+1, *wait)} // The last position must not wrap to the first.
 }
 
 // readFor is the read that answers a fetch.
-func (c *Client) readFor(ctx context.Context, channel string, reach proof.Position) (*playlist.View, error) {
+func (c *Client) readFor(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	return c.group(channel).readTo(ctx, channel, reach)
 }
 
-// readTo waits until the playlist has every position before next.
-func (g *remote) readTo(ctx context.Context, channel string, next proof.Position) (*playlist.View, error) {
+// readTo waits until the playlist has all that is behind reach.
+func (g *remote) readTo(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	if len(channel) > playlist.MaxNameBytes {
 		return nil, playlist.ErrUnknownChannel
 	}
-	r := &reader{next: next, done: make(chan error, 1)}
+	r := &reader{reach: reach, done: make(chan error, 1)}
 	if err := g.addReader(channel, r); err != nil {
 		return nil, err
 	}
@@ -197,10 +197,7 @@ func (g *remote) changed(id uint64, change *playlist.Change) error {
 }
 
 func (g *remote) subscribe(w *watch) {
-	r := watchRequest{ref: g.nextRef(), Channel: w.channel}
-	if w.view != nil {
-		r.Next = w.view.Next()
-	}
+	r := watchRequest{ref: g.nextRef(), Channel: w.channel, Have: endOf(w.view)}
 	delete(g.watchByID, w.id)
 	w.id, g.watchByID[r.ID] = r.ID, w
 	g.send(kindWatch, &r)

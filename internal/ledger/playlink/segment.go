@@ -56,6 +56,7 @@ type Claim struct {
 	// alone says that the position was leased before any other gateway could pass a trailer on, and has been held since.
 	// sole is the publisher's word that no other was sent one.
 	alone, sole bool
+	committed   playlist.CommittedParts
 }
 
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
@@ -133,6 +134,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	}
 	cl.mu.Unlock()
 	result, asked, err := cl.client.timedCall(ctx, cmd)
+	cl.learn(result.Committed)
 	if err == nil && result.Entry == nil {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
@@ -277,6 +279,8 @@ type Offer struct {
 	Until             playlist.Time
 	Checked, Refereed bool
 	Price             uint64
+	PartsSeen         int
+	Parts             []playlist.Part
 	// Expires, if set, is when the listing gets playlist.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
@@ -286,19 +290,20 @@ type Offer struct {
 // Once two gateways may have had the trailer, a listing stands only if checked: every output was compared with another
 // worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
 // returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
-// A gap gets playlist.ErrTakenOver at once, until it is overdue.
+// A gap gets playlist.ErrTakenOver at once, until it is overdue. After playlist.ErrOtherParts, offer again with what Committed then returns.
 func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error) {
 	open := cl.setDeciding(true)
 	defer cl.setDeciding(false)
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
-		Checked: offer.Checked, Refereed: offer.Refereed,
+		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playlist.PartsProto(offer.Parts),
 	}
 	if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms
 	}
 	cmd := &pb.Command{Channel: open.Channel, Clock: open.Clock, ClockMs: open.ClockMs, Op: &pb.Command_Decide{Decide: decide}}
 	result, err := cl.client.call(ctx, cmd)
+	cl.learn(result.Committed)
 	if errors.Is(err, playlist.ErrTakenOver) {
 		if decisionsRefused.Inc(); !offer.Listing.Gap() {
 			result, err = cl.client.call(ctx, open)

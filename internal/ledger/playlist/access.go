@@ -46,9 +46,12 @@ func (v *View) Own() *View {
 	return v.after(func(e Entry) bool { return e.Private && e.Position < v.Access.FirstOwn })
 }
 
-// after returns the view without its last hidden entry and all before that. It is v itself if none is hidden.
+// after returns the view without its last hidden entry and all before that, and without the parts of an entry that will be hidden.
+// It is v itself if none is hidden.
 func (v *View) after(hidden func(Entry) bool) *View {
-	if !slices.ContainsFunc(v.Removed, hidden) && !slices.ContainsFunc(v.Entries, hidden) {
+	open := v.PartsAt(v.Next())
+	hidesOpen := len(open) > 0 && hidden(Entry{Position: v.Next(), Private: open[len(open)-1].Private})
+	if !hidesOpen && !slices.ContainsFunc(v.Removed, hidden) && !slices.ContainsFunc(v.Entries, hidden) {
 		return v
 	}
 	rest, kept := *v, slices.Concat(v.Removed, v.Entries)
@@ -61,6 +64,9 @@ func (v *View) after(hidden func(Entry) bool) *View {
 		}
 	}
 	rest.keep(kept, max(len(kept)-len(v.Entries), 0))
+	if rest.Parts = partsFrom(v.Parts, Cursor{Position: rest.oldest()}); hidesOpen {
+		rest.Parts = rest.Parts[:len(rest.Parts)-len(open)]
+	}
 	return &rest
 }
 

@@ -120,13 +120,14 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	ch.show(version, shown)
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.ended = ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
+	newParts := ch.showOpenParts(version)
 	s.retire(now, version, s.next() > next)
 	moved := s.first != old.first || s.next() != next
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now, version)
 	}
 	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.bar.Access
-	if !moved && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder) {
+	if !moved && !newParts && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}
 	if len(s.listed()) == 0 && len(ch.pending) == 0 {
@@ -145,6 +146,7 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
 		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.bar.Access.Private
+		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
 		ch.recordShown(s)
 		ch.noteFate(s)

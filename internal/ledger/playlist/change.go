@@ -18,19 +18,22 @@ type viewHeader struct {
 	ended           bool
 	broadcast       uint64
 	access          Access
+	withdrawals     []Withdrawal // never changed in place
 }
 
-// bounds is all of a Change but its entries.
+// bounds is all of a Change but its entries and parts.
 type bounds struct {
 	viewHeader
-	// The view keeps the positions from oldest on. Those from from on are in the Change.
-	oldest, from proof.Position
+	// The view keeps the positions from oldest on. The Change has the entries and the parts that are not behind from.
+	oldest proof.Position
+	from   Cursor
 }
 
-// A Change is a View without the entries that its receiver already has.
+// A Change is a View without the entries and parts that its receiver already has.
 type Change struct {
 	bounds
 	added []Entry
+	parts []Part
 }
 
 // DecodeChange reads what Machine.Since returned.
@@ -39,8 +42,11 @@ func DecodeChange(data []byte) (*Change, error) {
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
 	}
-	header := viewHeader{m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast, accessOf(m.Access)}
-	change := &Change{bounds{header, proof.Position(m.Oldest), proof.Position(m.From)}, convert(m.Entries, entryOf)}
+	header := viewHeader{
+		m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast, accessOf(m.Access), convert(m.Withdrawals, withdrawalOf),
+	}
+	from := Cursor{proof.Position(m.From), uint8(m.FromParts)}
+	change := &Change{bounds{header, proof.Position(m.Oldest), from}, convert(m.Entries, entryOf), convert(m.Parts, partOf)}
 	if !change.sound() {
 		return nil, errors.New("its positions do not fit together")
 	}
@@ -50,11 +56,13 @@ func DecodeChange(data []byte) (*Change, error) {
 // Revision is that of the view which the change describes.
 func (ch *Change) Revision() uint64 { return ch.revision }
 
-// Since encodes the view's Change for a receiver that has every position before next.
-func (v *View) Since(next proof.Position) []byte {
-	b := bounds{viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access}, v.oldest(), min(max(next, v.oldest()), v.Next())}
+// Since encodes the view's Change for a receiver that has all that is behind a cursor.
+func (v *View) Since(have Cursor) []byte {
+	header := viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access, v.Withdrawals}
+	b := bounds{header, v.oldest(), have.within(v.oldest(), v.End())}
 	change := b.proto()
-	for i := b.from - b.oldest; i < proof.Position(len(v.kept)); i++ {
+	change.Parts = PartsProto(partsFrom(v.Parts, b.from))
+	for i := b.from.Position - b.oldest; i < proof.Position(len(v.kept)); i++ {
 		change.Entries = append(change.Entries, v.kept[i].proto())
 	}
 	return appendMessage(nil, change)
@@ -63,34 +71,40 @@ func (v *View) Since(next proof.Position) []byte {
 func (b *bounds) proto() *pb.Change {
 	return &pb.Change{
 		Revision: b.revision, First: uint64(b.first), Discontinuities: b.discontinuities, Ladder: LadderProto(b.ladder),
-		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from), Access: b.access.proto(),
+		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from.Position), FromParts: uint32(b.from.Parts),
+		Access: b.access.proto(), Withdrawals: convert(b.withdrawals, Withdrawal.proto),
 	}
 }
 
 func (ch *Change) sound() bool {
-	return ch.oldest <= min(ch.from, ch.first) && max(ch.from, ch.first) <= ch.next()
+	return ch.oldest <= min(ch.from.Position, ch.first) && max(ch.from.Position, ch.first) <= ch.next()
 }
 
-func (ch *Change) next() proof.Position { return ch.from + proof.Position(len(ch.added)) }
+func (ch *Change) next() proof.Position { return ch.from.Position + proof.Position(len(ch.added)) }
 
 // Merge returns the newer of old, which may be nil, and the view that ch describes.
 // It reports false if ch omits entries that old lacks. Views share their entries'
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
-	v.Broadcast, v.Access = ch.broadcast, ch.access
-	kept := ch.added
+	v.Broadcast, v.Access, v.Withdrawals = ch.broadcast, ch.access, ch.withdrawals
+	kept, parts := ch.added, ch.parts
 	switch {
 	case !ch.sound():
 		return nil, false
 	case old != nil && old.Revision >= v.Revision:
 		return old, true
-	case ch.from == ch.oldest:
-	case old == nil || old.oldest() > ch.oldest || old.Next() < ch.from || old.Next() > ch.next():
+	case ch.from == Cursor{Position: ch.oldest}:
+	case old == nil || old.oldest() > ch.oldest || old.End().Compare(ch.from) < 0 || old.Next() > ch.next():
 		return nil, false
 	default:
 		kept = old.kept[ch.oldest-old.oldest():]
-		kept = append(kept, ch.added[old.Next()-ch.from:]...)
+		kept = append(kept, ch.added[old.Next()-ch.from.Position:]...)
+		parts = partsFrom(old.Parts, firstWithParts(ch.oldest, ch.next()))
+		parts = append(parts, partsFrom(ch.parts, old.End())...)
+	}
+	if len(parts) > 0 {
+		v.Parts = parts
 	}
 	v.keep(kept, int(v.First-ch.oldest))
 	return &v, true

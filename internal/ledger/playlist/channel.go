@@ -82,7 +82,10 @@ type slot struct {
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64
 	binding  binding
-	old      oldSlot
+	// committed has its parts, of which the window has the first partsShown. No part is changed in place.
+	committed  CommittedParts
+	partsShown int
+	old        oldSlot
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -107,7 +110,7 @@ func (ch *channel) replace(now Time, cmd *start) {
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
 	// One that should have ended by now was lost with its gateway, unless a standby has that video too.
 	if !ch.lastShouldHaveEnded(now) || cmd.Sender.Reason.fromStandby() {
-		ch.dropArriving()
+		ch.dropArriving(now)
 	}
 	ch.begin(now, cmd)
 }
@@ -153,9 +156,13 @@ func (ch *channel) lastShouldHaveEnded(now Time) bool {
 	return s != nil && s.expires() < now.Add(Deadline)
 }
 
-// dropArriving frees the position of the newest broadcast's segment that has yet to end.
-func (ch *channel) dropArriving() {
-	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
+// dropArriving frees the position of the newest broadcast's segment that has yet to end, unless viewers have seen parts of it.
+func (ch *channel) dropArriving(now Time) {
+	switch s := ch.slot(ch.next() - 1); {
+	case s == nil || s.decided || !s.leased() || s.lease.broadcast != ch.broadcast.Number || ch.phase == ended:
+	case s.partsShown > 0:
+		ch.cutShort(now, s)
+	default:
 		s.binding, s.old.file = binding{}, Upload{}
 		ch.release(s)
 	}
@@ -167,7 +174,7 @@ func (ch *channel) end(now Time, cmd *pb.End) Result {
 		return Result{Refusal: ErrFenced}
 	}
 	if cmd.Stopped {
-		ch.dropArriving()
+		ch.dropArriving(now)
 	}
 	if ch.phase != ended && next > ch.next() {
 		// The last segments may still be on their way, through other gateways.
@@ -226,7 +233,7 @@ func (ch *channel) open(now Time, seg *segment, waits, sole bool) Result {
 	if s.overdue(now) {
 		return ch.giveUp(now, s)
 	}
-	return Result{Reopened: source == seg.Source || s.contested}
+	return Result{Reopened: source == seg.Source || s.contested, Committed: s.committed}
 }
 
 // decide runs Decide.
@@ -252,11 +259,14 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 		return Result{Refusal: ErrDisputed}
 	case !cmd.Checked && ch.doubted(seg, false):
 		return Result{Refusal: ErrTakenOver}
+	case int(cmd.PartsSeen) != len(s.committed.Parts):
+		return Result{Refusal: ErrOtherParts, Committed: s.committed}
 	case cmd.Stale:
 		return Result{Refusal: ErrStale}
 	case until <= now:
 		return Result{Refusal: ErrExpired}
 	}
+	s.committed.Parts = append(s.committed.Parts, convert(cmd.Parts, partOf)...)
 	ch.lifetime = min(until-now, maxLifetime)
 	s.entry.Listing, s.entry.Until, s.decided = listing, now+ch.lifetime, true
 	ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})

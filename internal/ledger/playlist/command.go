@@ -105,6 +105,8 @@ func SegmentOf(cmd *pb.Command) *pb.Segment {
 		return op.Dispute.Segment
 	case *pb.Command_Abort:
 		return op.Abort.Segment
+	case *pb.Command_AddPart:
+		return op.AddPart.Segment
 	}
 	return nil
 }
@@ -121,7 +123,11 @@ func Valid(cmd *pb.Command) bool {
 	case *pb.Command_Lease, *pb.Command_Open, *pb.Command_Note:
 		return validSegment(SegmentOf(cmd))
 	case *pb.Command_Decide:
-		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing)
+		return validSegment(op.Decide.Segment) && validListing(op.Decide.Listing) && validLastParts(op.Decide)
+	case *pb.Command_AddPart:
+		return validAddPart(op.AddPart)
+	case *pb.Command_Withdraw:
+		return validWithdraw(op.Withdraw)
 	case *pb.Command_Dispute, *pb.Command_Abort:
 		return validDigest(SegmentOf(cmd).GetDigest())
 	case *pb.Command_Start:
@@ -167,6 +173,8 @@ type Result struct {
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
+	// Committed has an undecided position's parts. It answers Lease and Open, and comes with ErrOtherParts.
+	Committed CommittedParts
 	// Behind is the clock of the gateway that the command must wait for, or 0, and At the position which that holds.
 	// They are for the leader, which keeps such an answer back.
 	Behind uint64

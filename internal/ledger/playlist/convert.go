@@ -151,7 +151,7 @@ func (r *Result) Encode() []byte {
 		Refusal: uint32(r.Refusal), Reopened: r.Reopened, DueInMs: uint64(r.DueIn.Milliseconds()),
 		Broadcast: r.Broadcast.Number, Next: uint64(r.Broadcast.Next),
 		Notices: convert(r.Notices, Notice.proto), Dropped: r.Dropped, Refused: r.Refused,
-		Uploads: r.Uploads.proto(),
+		Uploads: r.Uploads.proto(), Committed: r.Committed.proto(),
 	}
 	if r.Entry != nil {
 		m.Entry = r.Entry.proto()
@@ -167,7 +167,7 @@ func DecodeResult(data []byte) (Result, error) {
 		Refusal: Refusal(m.Refusal), Reopened: m.Reopened, DueIn: time.Duration(m.DueInMs) * time.Millisecond,
 		Broadcast: Broadcast{m.Broadcast, proof.Position(m.Next)},
 		Notices:   convert(m.Notices, noticeOf), Dropped: m.Dropped, Refused: m.Refused,
-		Uploads: uploadsOf(m.Uploads),
+		Uploads: uploadsOf(m.Uploads), Committed: committedPartsOf(m.Committed),
 	}
 	if m.Entry != nil {
 		r.Entry = new(entryOf(m.Entry))

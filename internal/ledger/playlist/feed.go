@@ -27,7 +27,7 @@ func (m *Machine) AppendHeard(names []string, within time.Duration) []string {
 // A Feed is what one who follows a channel's listings needs.
 type Feed struct {
 	Now Time
-	// Change is nil if the channel has never broadcast.
+	// Change is nil if the channel has never broadcast. It has no parts.
 	Change []byte
 	// Lifetime is how long before its Until an entry was listed.
 	Lifetime Time
@@ -43,5 +43,5 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	if !ch.hasBroadcast() {
 		return Feed{Now: m.now}
 	}
-	return Feed{m.now, ch.shown.change(next), ch.lifetime, ch.broadcast.Next, ch.heard}
+	return Feed{m.now, ch.shown.encode(Cursor{Position: next}, nil), ch.lifetime, ch.broadcast.Next, ch.heard}
 }

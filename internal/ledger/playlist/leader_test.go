@@ -87,7 +87,7 @@ func (m *Machine) Snapshot() []byte { return written(m.Freeze()) }
 
 // change returns what a gateway that has every position before next is sent.
 func (m *Machine) change(channel string, next proof.Position) *Change {
-	encoded, _ := m.Since(channel, next)
+	encoded, _ := m.Since(channel, Cursor{Position: next})
 	if encoded == nil {
 		return nil
 	}

@@ -120,7 +120,7 @@ func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
 		s.lease.expires = min(s.lease.expires, deadlineAt(now, s.nominal(), int64(seg.AgeMs)))
 	}
 	if s.expires() > now {
-		return Result{Reopened: s.opened() || s.contested, DueIn: s.dueIn(now)}
+		return Result{Reopened: s.opened() || s.contested, DueIn: s.dueIn(now), Committed: s.committed}
 	}
 	return ch.giveUp(now, s)
 }
@@ -174,7 +174,7 @@ func (ch *channel) abort(now Time, seg *segment) Result {
 // release leaves a position as if it had never been leased.
 func (ch *channel) release(s *slot) {
 	s.lease, s.ingested, s.entry.DurationMs = lease{}, Reading{}, skippedDurationMs
-	s.holder, s.disputer, s.old.sentMs = 0, 0, 0
+	s.holder, s.disputer, s.old.sentMs, s.committed = 0, 0, 0, CommittedParts{}
 	for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
 		ch.pending = ch.pending[:n-1]
 	}

@@ -47,14 +47,14 @@ func (m *Machine) Due() (epoch uint64, elapsed Time) {
 	return m.epoch, max(m.timerHeap[0].due, m.now) - m.epochBegan
 }
 
-// Since encodes a channel's Change for a receiver that has every position before next, and
-// returns the first that it will then lack. It returns nil if the channel has never broadcast.
-func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Position) {
+// Since encodes a channel's Change for a receiver that has all that is behind a cursor, and
+// returns the cursor that it will then have. It returns nil if the channel has never broadcast.
+func (m *Machine) Since(channel string, have Cursor) ([]byte, Cursor) {
 	ch := m.channels[channel]
 	if !ch.hasBroadcast() {
-		return nil, next
+		return nil, have
 	}
-	return ch.shown.change(next), ch.shown.next()
+	return ch.shown.change(have), ch.shown.end()
 }
 
 // Apply advances the clock, settles what fell due, and then runs the commands in order.
@@ -174,6 +174,8 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		return m.leapAndUncount(ch, op.Leap.Broadcast, proof.Position(op.Leap.Position), out)
 	case *pb.Command_Bar:
 		return m.bar(ch, barOf(op.Bar))
+	case *pb.Command_Withdraw:
+		return ch.withdraw(op.Withdraw, out)
 	case *pb.Command_UploadClaim:
 		return Result{Uploads: ch.claimUploads(m.now, op.UploadClaim, cmd.Clock)}
 	}
@@ -187,6 +189,8 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 		return ch.dispute(seg)
 	case *pb.Command_Abort:
 		return ch.abort(now, seg)
+	case *pb.Command_AddPart:
+		return ch.addPart(seg, op.AddPart)
 	case *pb.Command_Note:
 		r = ch.note(now, seg)
 	case *pb.Command_Decide:

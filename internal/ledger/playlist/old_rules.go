@@ -206,7 +206,7 @@ func (ch *channel) startV4(now Time, cmd *oldStart, beforeV4 bool) Result {
 		ch.doubtRetries(u)
 	}
 	if beforeV4 || ch.resumesWith(u) || !ch.lastShouldHaveEnded(now) {
-		ch.dropArriving()
+		ch.dropArriving(now)
 	}
 	ch.dropRetried(now, u)
 	ch.begin(now, cmd.start)

@@ -110,7 +110,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 
 // shownFields handles a whole Change, and then the sources of the listed entries.
 func (ch *channel) shownFields(c *canon.Codec, version uint8) {
-	whole, _ := DecodeChange(ch.shown.change(0)) // A window encodes none but sound changes.
+	whole, _ := DecodeChange(ch.shown.change(Cursor{})) // A window encodes none but sound changes.
 	sources := convert(ch.shown.listed(), func(e entryInfo) proof.Hash { return e.source })
 	canon.U64(c, &whole.revision)
 	canon.U64(c, &whole.first)
@@ -118,7 +118,7 @@ func (ch *channel) shownFields(c *canon.Codec, version uint8) {
 	canon.List(c, &whole.ladder, proof.MaxRenditions)
 	c.Bool(&whole.ended)
 	canon.U64(c, &whole.oldest)
-	canon.U64(c, &whole.from)
+	canon.U64(c, &whole.from.Position)
 	if version == 1 {
 		whole.broadcast = ch.broadcast.Number
 		list(c, &whole.added, 2*MaxEntries, (*Entry).fieldsV1)

@@ -25,6 +25,7 @@ const (
 	errOldUnsure
 	errOldAlike
 	ErrNotOwner
+	ErrOtherParts
 )
 
 func (r Refusal) Error() string {
@@ -59,6 +60,8 @@ func (r Refusal) Error() string {
 		return "another sender is on air, and this first segment is no cause to replace it; start with a later one"
 	case ErrNotOwner:
 		return "another gateway has taken over the channel's uploads; send this again"
+	case ErrOtherParts:
+		return "the position's committed parts are not those that the gateway knows of; go on from them"
 	case errOldGap, errOldUnsure, errOldAlike: // Only old logs have them.
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))

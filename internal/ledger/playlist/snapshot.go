@@ -134,7 +134,7 @@ func (ch *channel) proto() *pb.Channel {
 		Phase: uint32(ch.phase), Heard: uint64(ch.heard), Lifetime: uint64(ch.lifetime),
 		Announced: uint32(ch.announced), Resumes: ch.resumes, AnnouncesGaps: ch.announcesGaps, Debuts: convert(ch.debuts, debut.proto),
 		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
-		Shown: ch.shown.change(0), Sources: sources, Pending: convert(ch.pending, slot.proto),
+		Shown: ch.shown.change(Cursor{}), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
@@ -179,6 +179,7 @@ func (s slot) proto() *pb.Slot {
 		Entry: s.entry.proto(), Decided: s.decided, Source: s.source[:], Deadline: uint64(s.deadline), Ingested: s.ingested.Proto(), AgeUnknown: s.ageUnknown,
 		LeaseHeader: s.lease.header[:], LeaseBroadcast: s.lease.broadcast, LeaseExpires: uint64(s.lease.expires),
 		Holder: s.holder, Contested: s.contested, Exposed: s.exposed, Disputer: s.disputer, Binding: s.binding.proto(),
+		Committed: s.committed.proto(), PartsShown: uint32(s.partsShown),
 	}
 }
 
@@ -187,6 +188,7 @@ func slotOf(m *pb.Slot) slot {
 		entry: entryOf(m.Entry), decided: m.Decided, source: hashOf(m.Source), deadline: Time(m.Deadline), ingested: readingOf(m.Ingested), ageUnknown: m.AgeUnknown,
 		lease:  lease{hashOf(m.LeaseHeader), m.LeaseBroadcast, Time(m.LeaseExpires)},
 		holder: m.Holder, contested: m.Contested, exposed: m.Exposed, disputer: m.Disputer, binding: bindingOf(m.Binding),
+		committed: committedPartsOf(m.Committed), partsShown: min(int(m.PartsShown), len(m.Committed.GetParts())),
 	}
 }
 

@@ -48,6 +48,10 @@ type View struct {
 	// Revision counts the channel's changes, so that two views can be ordered.
 	Revision uint64
 	Access   Access
+	// Parts has, in order, those of the last PartsKeptFor entries and of the position after them. A segment may have none.
+	Parts []Part
+	// Withdrawals names the bytes of these entries and parts that were found wrong.
+	Withdrawals []Withdrawal
 
 	kept []Entry // Removed and then Entries
 }

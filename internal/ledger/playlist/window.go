@@ -23,6 +23,7 @@ type window struct {
 	frozen bool
 	// nextDate is when the last entry ends, or 0 if it has no date.
 	nextDate uint64
+	parts    []encodedPart
 }
 
 // An entryInfo is what the machine needs to know of an entry.
@@ -69,8 +70,10 @@ func (s *window) makeRoom(bytes int) {
 func (s *window) forget(n int) {
 	s.start += bytesOf(s.infos[:n])
 	if s.infos, s.removed = s.infos[n:], s.removed-n; len(s.infos) == 0 {
-		*s = window{viewHeader: s.viewHeader} // An idle channel keeps no arrays.
+		*s = window{viewHeader: s.viewHeader, parts: s.parts} // An idle channel keeps no arrays.
 	}
+	s.sweepParts()
+	s.sweepWithdrawals()
 }
 
 func bytesOf(infos []entryInfo) (sum int) {
@@ -93,12 +96,18 @@ func (s *window) entry(p proof.Position) *Entry {
 	return new(entryOf(one.Entries[0]))
 }
 
-// change encodes the Change for a receiver that has every position before next.
-func (s *window) change(next proof.Position) []byte {
-	b := bounds{s.viewHeader, s.oldest(), min(max(next, s.oldest()), s.next())}
-	entries := s.from(b.from)
+// change encodes the Change for a receiver that has all that is behind a cursor.
+func (s *window) change(have Cursor) []byte { return s.encode(have, s.partsFrom(have)) }
+
+func (s *window) encode(have Cursor, parts []encodedPart) []byte {
+	b := bounds{s.viewHeader, s.oldest(), have.within(s.oldest(), s.end())}
+	entries := s.from(b.from.Position)
 	const headerBytes = 128
-	return append(appendMessage(make([]byte, 0, headerBytes+len(entries)), b.proto()), entries...)
+	change := append(appendMessage(make([]byte, 0, headerBytes+len(entries)), b.proto()), entries...)
+	for _, part := range parts {
+		change = append(change, part.data...)
+	}
+	return change
 }
 
 // restore fills the window from a Change with every entry, and the sources of those that are listed. It reports whether they fit together.
@@ -110,6 +119,9 @@ func (s *window) restore(whole *Change, sources []proof.Hash) bool {
 	*s = window{viewHeader: whole.viewHeader, removed: len(v.Removed)}
 	for i, source := range append(make([]proof.Hash, s.removed), sources...) {
 		s.add(&v.kept[i], source)
+	}
+	for i := range v.Parts {
+		s.addPart(&v.Parts[i])
 	}
 	return true
 }

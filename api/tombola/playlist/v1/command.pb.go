@@ -166,6 +166,8 @@ type Command struct {
 	//	*Command_Report
 	//	*Command_Told
 	//	*Command_UploadClaim
+	//	*Command_AddPart
+	//	*Command_Withdraw
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +398,24 @@ func (x *Command) GetUploadClaim() *UploadClaim {
 	return nil
 }
 
+func (x *Command) GetAddPart() *AddPart {
+	if x != nil {
+		if x, ok := x.Op.(*Command_AddPart); ok {
+			return x.AddPart
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetWithdraw() *Withdraw {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Withdraw); ok {
+			return x.Withdraw
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -468,6 +488,14 @@ type Command_UploadClaim struct {
 	UploadClaim *UploadClaim `protobuf:"bytes,26,opt,name=upload_claim,json=uploadClaim,oneof"`
 }
 
+type Command_AddPart struct {
+	AddPart *AddPart `protobuf:"bytes,27,opt,name=add_part,json=addPart,oneof"`
+}
+
+type Command_Withdraw struct {
+	Withdraw *Withdraw `protobuf:"bytes,28,opt,name=withdraw,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -501,6 +529,10 @@ func (*Command_Report) isCommand_Op() {}
 func (*Command_Told) isCommand_Op() {}
 
 func (*Command_UploadClaim) isCommand_Op() {}
+
+func (*Command_AddPart) isCommand_Op() {}
+
+func (*Command_Withdraw) isCommand_Op() {}
 
 // A Segment names what a broadcast puts at one position.
 type Segment struct {
@@ -706,7 +738,10 @@ type Decide struct {
 	// The reading of the gateway's clock after which the listing must be reviewed again, or 0.
 	Expires int64 `protobuf:"zigzag64,9,opt,name=expires" json:"expires,omitempty"`
 	// The leader's word that it had expired when the batch was made.
-	Stale         bool `protobuf:"varint,10,opt,name=stale" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,10,opt,name=stale" json:"stale,omitempty"`
+	// How many committed parts the gateway knows of, and the rest. With no more, the rest are gaps.
+	PartsSeen     uint32  `protobuf:"varint,11,opt,name=parts_seen,json=partsSeen" json:"parts_seen,omitempty"`
+	Parts         []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +839,159 @@ func (x *Decide) GetStale() bool {
 	return false
 }
 
+func (x *Decide) GetPartsSeen() uint32 {
+	if x != nil {
+		return x.PartsSeen
+	}
+	return 0
+}
+
+func (x *Decide) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+// AddPart commits the next part of a segment that is undecided. Only the position's holder may, and a Decide brings the last.
+type AddPart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Segment *Segment               `protobuf:"bytes,1,opt,name=segment" json:"segment,omitempty"`
+	Part    *Part                  `protobuf:"bytes,2,opt,name=part" json:"part,omitempty"`
+	Input   *PartInput             `protobuf:"bytes,3,opt,name=input" json:"input,omitempty"`
+	// These mean what they do in a Decide.
+	Checked       bool  `protobuf:"varint,4,opt,name=checked" json:"checked,omitempty"`
+	Expires       int64 `protobuf:"zigzag64,5,opt,name=expires" json:"expires,omitempty"`
+	Stale         bool  `protobuf:"varint,6,opt,name=stale" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddPart) Reset() {
+	*x = AddPart{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddPart) ProtoMessage() {}
+
+func (x *AddPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddPart.ProtoReflect.Descriptor instead.
+func (*AddPart) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AddPart) GetSegment() *Segment {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
+func (x *AddPart) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *AddPart) GetInput() *PartInput {
+	if x != nil {
+		return x.Input
+	}
+	return nil
+}
+
+func (x *AddPart) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *AddPart) GetExpires() int64 {
+	if x != nil {
+		return x.Expires
+	}
+	return 0
+}
+
+func (x *AddPart) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+// Withdraw says that a referee has found renditions or parts of a position wrong, though they may have been shown.
+type Withdraw struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdraw) Reset() {
+	*x = Withdraw{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdraw) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdraw) ProtoMessage() {}
+
+func (x *Withdraw) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
+func (*Withdraw) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Withdraw) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Withdraw) GetHashes() [][]byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // Note is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
 type Note struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +1002,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1014,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1027,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Note) GetSegment() *Segment {
@@ -859,7 +1047,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1059,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1072,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Dispute) GetSegment() *Segment {
@@ -904,7 +1092,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1104,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1117,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -960,7 +1148,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1160,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1173,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1052,7 +1240,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1252,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1265,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1135,7 +1323,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1335,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1348,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1204,7 +1392,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1404,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1417,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1264,7 +1452,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1464,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1477,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1317,7 +1505,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1517,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1530,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1373,7 +1561,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1573,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1586,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bar) GetEnds() uint64 {
@@ -1440,7 +1628,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1640,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1653,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1485,7 +1673,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1685,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1698,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1529,7 +1717,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1729,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1742,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -1570,7 +1758,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1770,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1783,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -1638,7 +1826,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1838,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1851,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Told) GetBroadcast() uint64 {
@@ -1700,13 +1888,14 @@ type Result struct {
 	Dropped       uint64                 `protobuf:"varint,8,opt,name=dropped" json:"dropped,omitempty"`
 	Refused       bool                   `protobuf:"varint,9,opt,name=refused" json:"refused,omitempty"`
 	Uploads       *Uploads               `protobuf:"bytes,10,opt,name=uploads" json:"uploads,omitempty"`
+	Committed     *CommittedParts        `protobuf:"bytes,11,opt,name=committed" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1907,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1920,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -1804,6 +1993,13 @@ func (x *Result) GetUploads() *Uploads {
 	return nil
 }
 
+func (x *Result) GetCommitted() *CommittedParts {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
 type Collect_Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`
@@ -1815,7 +2011,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2023,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2036,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -1868,7 +2064,7 @@ var File_tombola_playlist_v1_command_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\x8a\x02\n" +
+	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\x8a\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
@@ -1877,7 +2073,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\x99\b\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\x91\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -1901,7 +2097,9 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bannounce\x18\x17 \x01(\v2\x1d.tombola.playlist.v1.AnnounceH\x00R\bannounce\x125\n" +
 	"\x06report\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.ReportH\x00R\x06report\x12/\n" +
 	"\x04told\x18\x19 \x01(\v2\x19.tombola.playlist.v1.ToldH\x00R\x04told\x12E\n" +
-	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaimB\x04\n" +
+	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaim\x129\n" +
+	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
+	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdrawB\x04\n" +
 	"\x02op\"\xd7\x01\n" +
 	"\aSegment\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
@@ -1915,7 +2113,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x9e\x02\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xee\x02\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -1926,7 +2124,20 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\brefereed\x18\a \x01(\bR\brefereed\x12\x18\n" +
 	"\aexpires\x18\t \x01(\x12R\aexpires\x12\x14\n" +
 	"\x05stale\x18\n" +
-	" \x01(\bR\x05stale\">\n" +
+	" \x01(\bR\x05stale\x12\x1d\n" +
+	"\n" +
+	"parts_seen\x18\v \x01(\rR\tpartsSeen\x12/\n" +
+	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\"\xf0\x01\n" +
+	"\aAddPart\x126\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12-\n" +
+	"\x04part\x18\x02 \x01(\v2\x19.tombola.playlist.v1.PartR\x04part\x124\n" +
+	"\x05input\x18\x03 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\x12\x18\n" +
+	"\achecked\x18\x04 \x01(\bR\achecked\x12\x18\n" +
+	"\aexpires\x18\x05 \x01(\x12R\aexpires\x12\x14\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05stale\">\n" +
+	"\bWithdraw\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashes\">\n" +
 	"\x04Note\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +
@@ -1986,7 +2197,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04Told\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
-	"\x05times\x18\x03 \x01(\rR\x05times\"\xe1\x02\n" +
+	"\x05times\x18\x03 \x01(\rR\x05times\"\xa4\x03\n" +
 	"\x06Result\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\rR\arefusal\x120\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x1a\n" +
@@ -1998,7 +2209,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\adropped\x18\b \x01(\x04R\adropped\x12\x18\n" +
 	"\arefused\x18\t \x01(\bR\arefused\x126\n" +
 	"\auploads\x18\n" +
-	" \x01(\v2\x1c.tombola.playlist.v1.UploadsR\auploadsBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	" \x01(\v2\x1c.tombola.playlist.v1.UploadsR\auploads\x12A\n" +
+	"\tcommitted\x18\v \x01(\v2#.tombola.playlist.v1.CommittedPartsR\tcommittedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_command_proto_rawDescOnce sync.Once
@@ -2012,7 +2224,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
@@ -2020,74 +2232,86 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Lease)(nil),          // 3: tombola.playlist.v1.Lease
 	(*Open)(nil),           // 4: tombola.playlist.v1.Open
 	(*Decide)(nil),         // 5: tombola.playlist.v1.Decide
-	(*Note)(nil),           // 6: tombola.playlist.v1.Note
-	(*Dispute)(nil),        // 7: tombola.playlist.v1.Dispute
-	(*Abort)(nil),          // 8: tombola.playlist.v1.Abort
-	(*Start)(nil),          // 9: tombola.playlist.v1.Start
-	(*Sender)(nil),         // 10: tombola.playlist.v1.Sender
-	(*Switch)(nil),         // 11: tombola.playlist.v1.Switch
-	(*End)(nil),            // 12: tombola.playlist.v1.End
-	(*Skip)(nil),           // 13: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 14: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 15: tombola.playlist.v1.Bar
-	(*Forget)(nil),         // 16: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 17: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 18: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 19: tombola.playlist.v1.Report
-	(*Told)(nil),           // 20: tombola.playlist.v1.Told
-	(*Result)(nil),         // 21: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 22: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 23: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 24: tombola.playlist.v1.UploadClaim
-	(*UploadPart)(nil),     // 25: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 26: tombola.playlist.v1.Listing
-	(*Rung)(nil),           // 27: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 28: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 29: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 30: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 31: tombola.playlist.v1.Uploads
+	(*AddPart)(nil),        // 6: tombola.playlist.v1.AddPart
+	(*Withdraw)(nil),       // 7: tombola.playlist.v1.Withdraw
+	(*Note)(nil),           // 8: tombola.playlist.v1.Note
+	(*Dispute)(nil),        // 9: tombola.playlist.v1.Dispute
+	(*Abort)(nil),          // 10: tombola.playlist.v1.Abort
+	(*Start)(nil),          // 11: tombola.playlist.v1.Start
+	(*Sender)(nil),         // 12: tombola.playlist.v1.Sender
+	(*Switch)(nil),         // 13: tombola.playlist.v1.Switch
+	(*End)(nil),            // 14: tombola.playlist.v1.End
+	(*Skip)(nil),           // 15: tombola.playlist.v1.Skip
+	(*Leap)(nil),           // 16: tombola.playlist.v1.Leap
+	(*Bar)(nil),            // 17: tombola.playlist.v1.Bar
+	(*Forget)(nil),         // 18: tombola.playlist.v1.Forget
+	(*Collect)(nil),        // 19: tombola.playlist.v1.Collect
+	(*Announce)(nil),       // 20: tombola.playlist.v1.Announce
+	(*Report)(nil),         // 21: tombola.playlist.v1.Report
+	(*Told)(nil),           // 22: tombola.playlist.v1.Told
+	(*Result)(nil),         // 23: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 24: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 25: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 26: tombola.playlist.v1.UploadClaim
+	(*UploadPart)(nil),     // 27: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 28: tombola.playlist.v1.Listing
+	(*Part)(nil),           // 29: tombola.playlist.v1.Part
+	(*PartInput)(nil),      // 30: tombola.playlist.v1.PartInput
+	(*Rung)(nil),           // 31: tombola.playlist.v1.Rung
+	(*Access)(nil),         // 32: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 33: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 34: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 35: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 36: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	23, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	25, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	3,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	4,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
 	5,  // 4: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	6,  // 5: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
-	7,  // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	8,  // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	9,  // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	12, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	13, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	14, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	15, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	16, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	17, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	18, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	19, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	20, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	24, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	25, // 19: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	2,  // 20: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 21: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 22: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	26, // 23: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	2,  // 24: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 25: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 26: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	27, // 27: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	10, // 28: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	11, // 29: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	28, // 30: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	22, // 31: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	29, // 32: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	30, // 33: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	31, // 34: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	8,  // 5: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
+	9,  // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	10, // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	11, // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	14, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	15, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	16, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	17, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	18, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	19, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	20, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	21, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	22, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	26, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	6,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	7,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	27, // 21: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	2,  // 22: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 23: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 24: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	28, // 25: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	29, // 26: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	2,  // 27: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	29, // 28: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	30, // 29: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	2,  // 30: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 31: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 32: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	31, // 33: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	12, // 34: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	13, // 35: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	32, // 36: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	24, // 37: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	33, // 38: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	34, // 39: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	35, // 40: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	36, // 41: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2095,6 +2319,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 	if File_tombola_playlist_v1_command_proto != nil {
 		return
 	}
+	file_tombola_playlist_v1_parts_proto_init()
 	file_tombola_playlist_v1_playlist_proto_init()
 	file_tombola_playlist_v1_uploads_proto_init()
 	file_tombola_playlist_v1_command_proto_msgTypes[1].OneofWrappers = []any{
@@ -2115,6 +2340,8 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Report)(nil),
 		(*Command_Told)(nil),
 		(*Command_UploadClaim)(nil),
+		(*Command_AddPart)(nil),
+		(*Command_Withdraw)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2122,7 +2349,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -445,10 +445,14 @@ type Change struct {
 	Ended           bool                   `protobuf:"varint,5,opt,name=ended" json:"ended,omitempty"`
 	Broadcast       uint64                 `protobuf:"varint,6,opt,name=broadcast" json:"broadcast,omitempty"`
 	// The receiver keeps the positions from `oldest` on. The entries begin at `from`.
-	Oldest        uint64   `protobuf:"varint,7,opt,name=oldest" json:"oldest,omitempty"`
-	From          uint64   `protobuf:"varint,8,opt,name=from" json:"from,omitempty"`
-	Entries       []*Entry `protobuf:"bytes,9,rep,name=entries" json:"entries,omitempty"`
-	Access        *Access  `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	Oldest  uint64   `protobuf:"varint,7,opt,name=oldest" json:"oldest,omitempty"`
+	From    uint64   `protobuf:"varint,8,opt,name=from" json:"from,omitempty"`
+	Entries []*Entry `protobuf:"bytes,9,rep,name=entries" json:"entries,omitempty"`
+	// The parts begin at `from` too, but for the first `from_parts` of that position.
+	Parts         []*Part       `protobuf:"bytes,10,rep,name=parts" json:"parts,omitempty"`
+	FromParts     uint32        `protobuf:"varint,11,opt,name=from_parts,json=fromParts" json:"from_parts,omitempty"`
+	Withdrawals   []*Withdrawal `protobuf:"bytes,12,rep,name=withdrawals" json:"withdrawals,omitempty"`
+	Access        *Access       `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +546,27 @@ func (x *Change) GetFrom() uint64 {
 func (x *Change) GetEntries() []*Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Change) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Change) GetFromParts() uint32 {
+	if x != nil {
+		return x.FromParts
+	}
+	return 0
+}
+
+func (x *Change) GetWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawals
 	}
 	return nil
 }
@@ -744,7 +769,7 @@ var File_tombola_playlist_v1_playlist_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/playlist.proto\x12\x13tombola.playlist.v1\"l\n" +
+	"\"tombola/playlist/v1/playlist.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\"l\n" +
 	"\x04Rung\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -782,7 +807,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\aprivate\x18\x02 \x01(\bR\aprivate\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
 	"creationId\x12\x1b\n" +
-	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\"\xe2\x02\n" +
+	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\"\xf5\x03\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -792,7 +817,12 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\tbroadcast\x18\x06 \x01(\x04R\tbroadcast\x12\x16\n" +
 	"\x06oldest\x18\a \x01(\x04R\x06oldest\x12\x12\n" +
 	"\x04from\x18\b \x01(\x04R\x04from\x124\n" +
-	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\x123\n" +
+	"\aentries\x18\t \x03(\v2\x1a.tombola.playlist.v1.EntryR\aentries\x12/\n" +
+	"\x05parts\x18\n" +
+	" \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1d\n" +
+	"\n" +
+	"from_parts\x18\v \x01(\rR\tfromParts\x12A\n" +
+	"\vwithdrawals\x18\f \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\vwithdrawals\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\xab\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
@@ -826,26 +856,30 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 
 var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
-	(*Rung)(nil),      // 0: tombola.playlist.v1.Rung
-	(*Rendition)(nil), // 1: tombola.playlist.v1.Rendition
-	(*Listing)(nil),   // 2: tombola.playlist.v1.Listing
-	(*Entry)(nil),     // 3: tombola.playlist.v1.Entry
-	(*Access)(nil),    // 4: tombola.playlist.v1.Access
-	(*Change)(nil),    // 5: tombola.playlist.v1.Change
-	(*Notice)(nil),    // 6: tombola.playlist.v1.Notice
-	(*Reading)(nil),   // 7: tombola.playlist.v1.Reading
+	(*Rung)(nil),       // 0: tombola.playlist.v1.Rung
+	(*Rendition)(nil),  // 1: tombola.playlist.v1.Rendition
+	(*Listing)(nil),    // 2: tombola.playlist.v1.Listing
+	(*Entry)(nil),      // 3: tombola.playlist.v1.Entry
+	(*Access)(nil),     // 4: tombola.playlist.v1.Access
+	(*Change)(nil),     // 5: tombola.playlist.v1.Change
+	(*Notice)(nil),     // 6: tombola.playlist.v1.Notice
+	(*Reading)(nil),    // 7: tombola.playlist.v1.Reading
+	(*Part)(nil),       // 8: tombola.playlist.v1.Part
+	(*Withdrawal)(nil), // 9: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
 	1, // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
 	2, // 1: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
 	0, // 2: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
 	3, // 3: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	4, // 4: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	8, // 4: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	9, // 5: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	4, // 6: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -853,6 +887,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 	if File_tombola_playlist_v1_playlist_proto != nil {
 		return
 	}
+	file_tombola_playlist_v1_parts_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -531,7 +531,9 @@ type Slot struct {
 	Exposed        bool                   `protobuf:"varint,12,opt,name=exposed" json:"exposed,omitempty"`
 	Disputer       uint64                 `protobuf:"fixed64,13,opt,name=disputer" json:"disputer,omitempty"`
 	// It has no file.
-	Binding       *UploadPart `protobuf:"bytes,14,opt,name=binding" json:"binding,omitempty"`
+	Binding       *UploadPart     `protobuf:"bytes,14,opt,name=binding" json:"binding,omitempty"`
+	Committed     *CommittedParts `protobuf:"bytes,15,opt,name=committed" json:"committed,omitempty"`
+	PartsShown    uint32          `protobuf:"varint,16,opt,name=parts_shown,json=partsShown" json:"parts_shown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -662,6 +664,20 @@ func (x *Slot) GetBinding() *UploadPart {
 		return x.Binding
 	}
 	return nil
+}
+
+func (x *Slot) GetCommitted() *CommittedParts {
+	if x != nil {
+		return x.Committed
+	}
+	return nil
+}
+
+func (x *Slot) GetPartsShown() uint32 {
+	if x != nil {
+		return x.PartsShown
+	}
+	return 0
 }
 
 type Debut struct {
@@ -941,7 +957,7 @@ var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xf5\x01\n" +
+	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xf5\x01\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x14\n" +
@@ -1002,7 +1018,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"\xf9\x03\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\"\xdd\x04\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -1019,7 +1035,10 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\tcontested\x18\v \x01(\bR\tcontested\x12\x18\n" +
 	"\aexposed\x18\f \x01(\bR\aexposed\x12\x1a\n" +
 	"\bdisputer\x18\r \x01(\x06R\bdisputer\x129\n" +
-	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\"s\n" +
+	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\x12A\n" +
+	"\tcommitted\x18\x0f \x01(\v2#.tombola.playlist.v1.CommittedPartsR\tcommitted\x12\x1f\n" +
+	"\vparts_shown\x18\x10 \x01(\rR\n" +
+	"partsShown\"s\n" +
 	"\x05Debut\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1061,7 +1080,8 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Switch)(nil),         // 13: tombola.playlist.v1.Switch
 	(*Entry)(nil),          // 14: tombola.playlist.v1.Entry
 	(*UploadPart)(nil),     // 15: tombola.playlist.v1.UploadPart
-	(*Notice)(nil),         // 16: tombola.playlist.v1.Notice
+	(*CommittedParts)(nil), // 16: tombola.playlist.v1.CommittedParts
+	(*Notice)(nil),         // 17: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
@@ -1080,12 +1100,13 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	14, // 13: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
 	11, // 14: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
 	15, // 15: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	16, // 16: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 16: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	17, // 17: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -1094,6 +1115,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 		return
 	}
 	file_tombola_playlist_v1_command_proto_init()
+	file_tombola_playlist_v1_parts_proto_init()
 	file_tombola_playlist_v1_playlist_proto_init()
 	file_tombola_playlist_v1_uploads_proto_init()
 	type x struct{}

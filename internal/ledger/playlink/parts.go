@@ -1,0 +1,64 @@
+package playlink
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A PartOffer is the next part of a claim's segment. Its fields are those of a pb.AddPart.
+type PartOffer struct {
+	Part    playlist.Part
+	Input   playlist.PartInput
+	Checked bool
+	// Expires is when the part gets playlist.ErrStale if the leader has not yet proposed it.
+	Expires time.Time
+}
+
+// AddPart follows Take. After playlist.ErrOtherParts, Committed says which parts the position has.
+func (cl *Claim) AddPart(ctx context.Context, offer *PartOffer) error {
+	seg := cl.client.aboutHeader(cl.header)
+	seg.Discontinuity = cl.header.Discontinuity
+	add := &pb.AddPart{
+		Segment: seg, Part: offer.Part.Proto(), Input: offer.Input.Proto(), Checked: offer.Checked, Expires: cl.client.reading(offer.Expires).Ms,
+	}
+	result, err := cl.client.call(ctx, &pb.Command{Channel: cl.header.Channel, Clock: cl.client.clock, Op: &pb.Command_AddPart{AddPart: add}})
+	if known := cl.Committed().Parts; err == nil && len(known) == offer.Part.Index {
+		result.Committed = playlist.CommittedParts{Parts: append(known, offer.Part), Input: offer.Input}
+	}
+	cl.learn(result.Committed)
+	return err
+}
+
+// Committed returns the position's parts, as far as the group's answers have told of them. Another gateway may have added some.
+func (cl *Claim) Committed() playlist.CommittedParts {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	return cl.committed
+}
+
+func (cl *Claim) learn(committed playlist.CommittedParts) {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	if len(committed.Parts) > len(cl.committed.Parts) {
+		cl.committed = committed
+	}
+}
+
+// Withdraw says that renditions or parts of a position, which may have been shown, are wrong.
+func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Position, hashes []proof.Hash) error {
+	withdraw := &pb.Withdraw{Position: uint64(position)}
+	for i := range hashes {
+		withdraw.Hashes = append(withdraw.Hashes, hashes[i][:])
+	}
+	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Withdraw{Withdraw: withdraw}})
+	return err
+}
+
+// ReadPart is a Read that blocks until a part is shown, or its position has been listed, or the broadcast has ended.
+func (h *Homes) ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error) {
+	return h.readTo(ctx, channel, playlist.Cursor{Position: position, Parts: uint8(min(index, proof.MaxParts) + 1)})
+}
