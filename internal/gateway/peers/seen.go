@@ -135,7 +135,7 @@ func WithSeen(next http.Handler, lastSeen func(channel string) (*playlist.View, 
 			return
 		}
 		w.Header().Set(currentHeader, fmt.Sprint(currentAt))
-		_, _ = w.Write(view.Since(0)) // It fails only if the caller has left.
+		_, _ = w.Write(view.Since(playlist.Cursor{})) // It fails only if the caller has left.
 	})
 	return mux
 }
