@@ -27,6 +27,9 @@ type channel struct {
 	demands    []demand
 	cut        int
 	checkUntil time.Time
+	partTimes  partTimes
+	// previous is its last segment that is done, if that had parts and may still be looked back at.
+	previous *Segment
 }
 
 func (s *Scheduler) channelOf(name string) *channel {

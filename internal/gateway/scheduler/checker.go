@@ -11,7 +11,8 @@ type checker struct {
 	// disputes counts the outputs that await a referee's ruling.
 	disputes int
 	// accused holds the workers that are party to a dispute on the ledger, from any gateway.
-	accused map[proof.Key]bool
+	accused  map[proof.Key]bool
+	fallback partFallback
 }
 
 // A dispatcher is all that a checker needs of the Scheduler.

@@ -8,6 +8,7 @@ func (c *checker) compare(t *task) {
 	j := t.job
 	if t.worker.Referee {
 		j.verdict = t
+		j.refuteByWhole(t)
 		c.rule(t)
 	}
 	if ch := j.seg.channel; validate.Concealed(t.output.Data) && (t.worker.Referee || c.now.Before(ch.checkUntil)) {

@@ -13,8 +13,12 @@ import (
 type jobParts struct {
 	// partMakers holds every task that has delivered one, whatever has become of the task since.
 	partMakers []*task
-	// passedParts holds those that were handed over.
-	passedParts []*Output
+	// releasedParts holds those that may have been shown. refuted says that a referee has found one of them wrong,
+	// and releasedUnchecked that one was released while the job had no check.
+	releasedParts              []*Output
+	refuted, releasedUnchecked bool
+	// outlastedHold says that a part had not passed by the end of its hold.
+	outlastedHold bool
 }
 
 // taskParts is what a task knows of its parts.
@@ -22,7 +26,11 @@ type taskParts struct {
 	parts []*Output
 	// accusedPart is the one that the docket has. One is enough to convict.
 	accusedPart *Output
+	// pastHold says that one came after the end of its hold.
+	pastHold bool
 }
+
+func (out *Output) flawed() bool { return out.Malformed || out.Missing }
 
 func sameBytes(a, b *Output) bool { return a.Receipt.Output == b.Receipt.Output }
 
@@ -46,6 +54,9 @@ func (c *checker) comparePart(j *job, out *Output) {
 			} else if o.worker.Referee {
 				refereed = true
 			}
+		}
+		if t.worker.Referee && index < len(j.releasedParts) && !j.changedEngine() && !sameBytes(own, j.releasedParts[index]) {
+			j.refuteFrom(index)
 		}
 		if refereed {
 			t.clearPart(own)
@@ -77,18 +88,30 @@ func (t *task) clearPartIfWithin(verdict *task) {
 	}
 }
 
-// passedPart returns a copy of a job's next part that needs no more checking, or nil. Its maker's earlier parts
-// are the ones that were handed over, so two outputs are never spliced.
+// passedPart returns a copy of a job's part that needs no more checking, or nil.
 func (c *checker) passedPart(j *job, index int) *Output {
 	for _, t := range j.partMakers {
-		if len(t.parts) <= index || t.worker.Banned || !slices.EqualFunc(t.parts[:index], j.passedParts, sameBytes) {
-			continue
-		}
-		if out := t.parts[index]; !out.Malformed && !out.Missing && c.trustsPart(t, index) {
-			return out
+		if t.offersPart(index) && c.trustsPart(t, index) {
+			return t.parts[index]
 		}
 	}
 	return nil
+}
+
+// madePart returns a copy of a job's part that may yet pass, or nil.
+func (j *job) madePart(index int) *Output {
+	for _, t := range j.partMakers {
+		if t.offersPart(index) {
+			return t.parts[index]
+		}
+	}
+	return nil
+}
+
+// offersPart reports whether the task has a well-formed part, and made those that were released too. So two outputs are never spliced.
+func (t *task) offersPart(index int) bool {
+	released := t.job.releasedParts[:min(index, len(t.job.releasedParts))]
+	return len(t.parts) > index && !t.parts[index].flawed() && !t.worker.Banned && slices.EqualFunc(t.parts[:len(released)], released, sameBytes)
 }
 
 func (c *checker) trustsPart(t *task, index int) bool {

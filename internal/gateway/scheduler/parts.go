@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -9,12 +8,22 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file asks workers for a low-latency segment's parts, and hands over those that have passed. partchecks.go says which have.
+// This file asks workers for a low-latency segment's parts. partchecks.go compares them, hold.go times them, and partrelease.go hands them over.
 
 // A Part is one part of all of a segment's renditions.
 type Part struct {
 	validate.Part
 	ID proof.Hash
+}
+
+// segmentParts is what a segment knows of its parts.
+type segmentParts struct {
+	// parts holds those that its source finishes so far. OnPart has had partsMade of them, and OnRelease partsReleased.
+	parts                    []*Part
+	partsMade, partsReleased int
+	segmentHolds
+	// wasDone stays set though Review takes the segment back.
+	wasDone bool
 }
 
 // SetParts takes all of a segment's parts so far. Call it before the Input or End that brings the newest one's source.
@@ -87,25 +96,7 @@ func (s *Scheduler) PartDelivered(w *Worker, id work.TaskID, out *Output) {
 	if t.parts = append(t.parts, out); len(t.parts) == 1 {
 		t.job.partMakers = append(t.job.partMakers, t)
 	}
+	t.timePart(s.now, int(out.Part.Index))
 	s.checker.comparePart(t.job, out)
 	s.handOverParts(t.seg)
-}
-
-// handOverParts gives OnPart each next part that has passed its checks in every rendition that is still being made.
-func (s *Scheduler) handOverParts(seg *Segment) {
-	for seg.partsPassed < len(seg.parts) && !seg.unwanted && seg.stage < done {
-		jobs := slices.DeleteFunc(slices.Clone(seg.jobs), func(j *job) bool { return j.hopeless })
-		outputs := make([]*Output, len(jobs))
-		for i, j := range jobs {
-			outputs[i] = s.checker.passedPart(j, seg.partsPassed)
-		}
-		if len(outputs) == 0 || slices.Contains(outputs, nil) {
-			return
-		}
-		for i, j := range jobs {
-			j.passedParts = append(j.passedParts, outputs[i])
-		}
-		seg.partsPassed++
-		seg.OnPart(outputs)
-	}
 }

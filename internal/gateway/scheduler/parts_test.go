@@ -15,23 +15,42 @@ import (
 // A partLog is what became of a segment's parts.
 type partLog struct {
 	countingDocket
-	passed [][]*Output
-	// late has the time from each part's end until it passed.
-	late []time.Duration
+	outcome  *outcome
+	released [][]*Output
+	// madeAfter and releasedAfter have the time from each part's mark until it was made, and released.
+	madeAfter, releasedAfter []time.Duration
+	wrong                    []proof.Hash
 }
 
 func (log *partLog) follow(o *outcome) {
-	o.InParts, o.Docket = true, log
-	o.OnPart = func(outputs []*Output) {
-		end := o.first.Add(time.Duration(validate.PartEndMs(len(log.passed))) * time.Millisecond)
-		log.passed, log.late = append(log.passed, outputs), append(log.late, o.world.clock.Sub(end))
+	o.InParts, o.Docket, log.outcome = true, log, o
+	o.OnPart = func([]*Output) {
+		log.madeAfter = append(log.madeAfter, o.world.clock.Sub(o.markedAt[len(log.madeAfter)]))
 	}
+	o.OnRelease = func(outputs []*Output) {
+		log.releasedAfter = append(log.releasedAfter, o.world.clock.Sub(o.markedAt[len(log.released)]))
+		log.released = append(log.released, outputs)
+	}
+	o.OnWrong = func(hashes ...proof.Hash) { log.wrong = append(log.wrong, hashes...) }
+}
+
+// shown returns the parts that were released, and then those that came with the segment's outputs.
+func (log *partLog) shown() [][]*Output {
+	shown, whole := slices.Clone(log.released), log.outcome.Outputs
+	for len(whole) > 0 && len(shown) < len(whole[0].Parts) {
+		var next []*Output
+		for _, out := range whole {
+			next = append(next, out.Parts[len(shown)])
+		}
+		shown = append(shown, next)
+	}
+	return shown
 }
 
 func (log *partLog) requireRight(t *testing.T, parts int) {
 	t.Helper()
-	require.Len(t, log.passed, parts)
-	for index, outputs := range log.passed {
+	require.Len(t, log.shown(), parts)
+	for index, outputs := range log.shown() {
 		require.Len(t, outputs, len(proof.DefaultLadder()))
 		for _, out := range outputs {
 			require.EqualValues(t, index, out.Part.Index)
@@ -104,7 +123,7 @@ func TestPartsPassInOrderWhileTheirSegmentArrivesAndCostNoMoreTickets(t *testing
 		w.until(t, func() bool { return o.done })
 		requireComplete(t, o)
 		log.requireRight(t, 6)
-		require.Less(t, slices.Max(log.late), 100*time.Millisecond)
+		require.Less(t, slices.Max(log.madeAfter), 100*time.Millisecond)
 		require.Len(t, w.tickets, before+tickets)
 		require.Zero(t, log.countingDocket)
 	}
@@ -132,7 +151,7 @@ func TestAWrongPartIsDisputedAndARefereeGoesOn(t *testing.T) {
 	requireComplete(t, o)
 	log.requireRight(t, 6)
 	require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
-	for _, outputs := range log.passed[2:] {
+	for _, outputs := range log.shown()[2:] {
 		require.Equal(t, w.fleet[3].Key, outputs[0].Receipt.Worker)
 	}
 }
@@ -159,16 +178,20 @@ func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
 }
 
 func TestAReplayGoesOnFromThePartsThatPassedOnlyIfItMakesThemToo(t *testing.T) {
-	for wrong, want := range map[uint8]struct{ parts, accused int }{proof.MaxParts: {6, 0}, 1: {2, 2}} {
+	for wrong, want := range map[uint8]struct{ renditions, accused, wrong int }{proof.MaxParts: {4, 0, 0}, 1: {3, 2, 1}} {
 		w := partsWorld(t, 3)
 		o, log := w.streamParts(false)
 		f, first := w.holder(o)
 		first.spoilPart = wrongPart(wrong)
-		w.until(t, func() bool { return len(log.passed) == 2 })
+		w.until(t, func() bool { return len(log.released) == 2 })
 		w.Disconnect(f.Worker)
 		w.until(t, func() bool { return o.done })
 		requireComplete(t, o)
-		require.Len(t, log.passed, want.parts)
+		require.Len(t, log.released, 5)
+		for _, outputs := range log.released[2:] {
+			require.Len(t, outputs, want.renditions)
+		}
+		require.Len(t, log.wrong, want.wrong)
 		require.Equal(t, want.accused, log.accused, "a worker that has gone still answers for its parts")
 	}
 }

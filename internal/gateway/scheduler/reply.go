@@ -17,7 +17,9 @@ const fullFailure = 1.0 / 16
 // An Output is a task's result, bound to its job by a valid receipt.
 type Output struct {
 	// Part is set if it is only that part of the task's output. Data is then the part's media.
-	Part    *Part
+	Part *Part
+	// Parts has all the parts of a whole output of a segment that is done, or is nil if no worker signed for them.
+	Parts   []*Output
 	Receipt proof.Receipt
 	Data    []byte
 	Shape   validate.Shape

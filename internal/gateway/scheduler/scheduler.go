@@ -123,6 +123,8 @@ type Scheduler struct {
 type Counts struct {
 	Tasks                                       [purposes]uint64
 	Declined, Stalls, Shed, Trimmed, FoundWrong uint64
+	// PartReruns counts the outputs that a look back or a second coin gave to a referee.
+	PartReruns uint64
 }
 
 // New returns a scheduler that starts nothing until Fresh is called.
@@ -157,6 +159,7 @@ func (s *Scheduler) Tick() {
 	}
 	s.pump()
 	for _, seg := range s.segments {
+		s.endHolds(seg)
 		if seg.stage == ended {
 			s.settle(seg)
 		}
@@ -212,7 +215,9 @@ func (s *Scheduler) sweep() {
 		}
 		s.dropStuckDisputes(w)
 	}
+	s.checker.fallback.update(s.now)
 	for name, c := range s.channels {
+		s.checker.expireLookBack(c)
 		if s.now.Sub(c.onAirUntil) > time.Minute {
 			delete(s.channels, name)
 		}

@@ -65,10 +65,13 @@ type Segment struct {
 	Owner  Owner
 	// Docket, if set, keeps its disputes beyond this gateway.
 	Docket Docket
-	// InParts has workers sign for each part too, and needs a Docket. OnPart is then given each part that has passed
-	// its checks, in order, with one output for each job. It may not wait.
-	InParts bool
-	OnPart  func([]*Output)
+	// InParts has workers sign for each part too, and needs a Docket. Parts are handed over in order, with one output for each
+	// job whose parts go on. OnPart has each as soon as it is made, unchecked, and must let no worker see any effect.
+	// OnRelease has each but the last once it may be shown. The rest come with Outputs. OnWrong has the hashes of released
+	// parts, and of Outputs and their parts, that a referee has found wrong, even long after the listing. None may wait.
+	InParts           bool
+	OnPart, OnRelease func([]*Output)
+	OnWrong           func(...proof.Hash)
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
@@ -87,9 +90,7 @@ type Segment struct {
 	began   time.Time
 	input   segment.Prefix
 	trailer *segment.Trailer
-	// parts holds those that its source finishes so far, of which partsPassed have been handed over.
-	parts       []*Part
-	partsPassed int
+	segmentParts
 	// allJobs also has those that hold outputs on engines that its jobs have left.
 	jobs, allJobs []*job
 	// attempts holds those that are running, and history all.
@@ -129,6 +130,8 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	c := s.channelOf(seg.Header.Channel)
 	seg.began, seg.input, seg.channel, seg.pace = s.now, input, c, &c.pace
 	c.note(s.now, seg)
+	seg.hold = c.partTimes.hold()
+	seg.startHolds(s.now)
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer
 		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
@@ -155,6 +158,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 // Input passes more of a source on to its workers.
 func (s *Scheduler) Input(seg *Segment, input segment.Prefix) {
 	seg.input = input
+	seg.startHolds(s.now)
 	for _, a := range slices.Clone(seg.attempts) {
 		s.feed(a)
 	}
@@ -281,6 +285,9 @@ func (s *Scheduler) finish(seg *Segment) {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output
 			out.Price = seg.final().Price(cmp.Or(j.accepted.rate, min(ticket.DefaultRate, seg.RateCap)), j.profile)
+			if seg.InParts {
+				out.Parts = j.partsOf(j.accepted)
+			}
 			seg.Outputs = append(seg.Outputs, out)
 		}
 		seg.Tickets = append(seg.Tickets, j.id)
@@ -301,6 +308,10 @@ func (s *Scheduler) finish(seg *Segment) {
 		if len(seg.Outputs) == seg.priced {
 			s.blame(seg, t.worker)
 		}
+	}
+	if !seg.wasDone {
+		seg.wasDone = true
+		s.checker.drawReruns(seg)
 	}
 	seg.Owner.OnDone()
 }

@@ -1,0 +1,150 @@
+package scheduler
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// lowRolls are dice whose every coin comes up.
+type lowRolls struct{}
+
+func (lowRolls) Uint64() uint64 { return 1<<60 | 1<<20 }
+
+func (w *world) finishParts(t *testing.T, checked bool) (*outcome, *partLog) {
+	t.Helper()
+	o, log := w.streamParts(checked)
+	w.until(t, func() bool { return o.done })
+	return o, log
+}
+
+// holdUp keeps a task's parts back until the first one's hold is over.
+func (w *world) holdUp(t *testing.T, o *outcome, task *fakeTask) {
+	t.Helper()
+	task.withholdsParts = true
+	w.until(t, func() bool { return o.holdsEnded > 0 })
+	task.withholdsParts = false
+}
+
+func TestPartsAreReleasedAtTheSameTimesWhetherOrNotTheyAreChecked(t *testing.T) {
+	for _, checked := range []bool{false, true} {
+		w := partsWorld(t, 3)
+		o, log := w.finishParts(t, checked)
+		require.Equal(t, slices.Repeat([]time.Duration{shortestHold}, 5), log.releasedAfter)
+		require.Less(t, o.wait, 100*time.Millisecond, "the last part is not held")
+	}
+}
+
+func TestAHoldFollowsItsChannelsWorkersButNotOneSlowSegment(t *testing.T) {
+	var times partTimes
+	for _, step := range []struct {
+		segments   int
+		took, want time.Duration
+	}{{1, 400, 200}, {1, 400, 500}, {2, 900, 600}, {timedSegments - 2, 70, 600}, {1, 70, 200}} {
+		for range step.segments {
+			times.add(step.took * time.Millisecond)
+		}
+		require.Equal(t, step.want*time.Millisecond, times.hold(), step)
+	}
+}
+
+func TestOnlyFirstCopiesLengthenTheHold(t *testing.T) {
+	for which, longer := range []bool{true, false} {
+		w := partsWorld(t, 3)
+		for range 3 {
+			o, _ := w.streamParts(true)
+			_, slow := w.find(o.jobs[0].tasks[which])
+			w.holdUp(t, o, slow)
+			w.until(t, func() bool { return o.done })
+		}
+		_, log := w.finishParts(t, false)
+		require.Equal(t, longer, log.releasedAfter[0] > shortestHold)
+	}
+}
+
+func TestALateCheckHasThePreviousSegmentRerun(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		w := partsWorld(t, 4)
+		previous, log := w.streamParts(false)
+		cheat, spoiled := w.holder(previous)
+		lie(spoiled)
+		w.until(t, func() bool { return previous.done })
+
+		o, _ := w.streamParts(true)
+		if _, check := w.find(o.jobs[0].tasks[1]); late {
+			w.holdUp(t, o, check)
+		}
+		w.run(2 * segmentTime)
+		require.Equal(t, late, cheat.Banned)
+		if late {
+			require.EqualValues(t, 1, w.Counts.PartReruns)
+			require.Equal(t, []proof.Hash{previous.Outputs[0].Receipt.Output}, log.wrong)
+		}
+	}
+}
+
+func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, _ := w.streamParts(false)
+	_, slow := w.holder(o)
+	o.hold = 100 * time.Millisecond // So that it is not hedged.
+	w.holdUp(t, o, slow)
+	w.dice = rand.New(lowRolls{})
+	w.until(t, func() bool { return o.done })
+	require.EqualValues(t, 1, w.Counts.PartReruns)
+	w.run(lookBackFor + segmentTime)
+	require.EqualValues(t, 4, w.Counts.PartReruns)
+	require.Nil(t, o.channel.previous)
+	require.Zero(t, w.checker.disputes)
+}
+
+func TestACheckThatBeginsAfterPartsWereShownIsFollowedByARerun(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, log := w.streamParts(false)
+	w.until(t, func() bool { return len(log.released) == 2 })
+	o.CheckAll()
+	w.until(t, func() bool { return o.done })
+	require.EqualValues(t, 4, w.Counts.PartReruns)
+}
+
+func TestPartsWithinStopsAtTheFirstThatDiffers(t *testing.T) {
+	tables := string(make([]byte, mpegts.TablesBytes))
+	media := func(slice string) *Output { return &Output{Data: []byte(tables + slice)} }
+	for whole, want := range map[string]int{"abcdef": 3, "abcXef": 1, "Xbcdef": 0, "abcde": 2} {
+		require.Equal(t, want, partsWithin(media(whole), []*Output{media("ab"), media("cd"), media("ef")}), whole)
+	}
+}
+
+func TestPartsStopForAMinuteWhenOverATenthOfChecksAreLate(t *testing.T) {
+	for _, c := range []struct {
+		late, checked int
+		stop          bool
+	}{{9, 9, false}, {10, 100, false}, {11, 100, true}} {
+		w := partsWorld(t, 3)
+		for i := range c.checked {
+			w.checker.fallback.countCheck(i < c.late)
+		}
+		w.run(countFor)
+		require.Equal(t, c.stop, w.Fleet().PartsObstacle != "", c)
+		w.run(fallBackFor)
+		require.Empty(t, w.Fleet().PartsObstacle)
+	}
+}
+
+func TestPartsStopWhileNoRefereeTakesTheirReruns(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, _ := w.finishParts(t, false)
+	w.Disconnect(w.fleet[3].Worker)
+	w.checker.rerun(o.jobs[0].accepted)
+	w.run(longestRerun + 2*time.Second)
+	require.Contains(t, w.Fleet().PartsObstacle, "referees")
+	w.join(Member{}, true)
+	w.run(fallBackFor + 3*time.Second)
+	require.Empty(t, w.Fleet().PartsObstacle)
+}

@@ -1,0 +1,127 @@
+package scheduler
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file tells a segment's owner of its parts: when they are made, when they may be shown, and if they then prove wrong.
+
+func (s *Scheduler) handOverParts(seg *Segment) {
+	for seg.partsMade < len(seg.parts) {
+		outputs := seg.partOfEachJob(seg.partsMade, (*job).madePart)
+		if outputs == nil {
+			break
+		}
+		seg.partsMade++
+		seg.OnPart(outputs)
+	}
+	s.releaseParts(seg)
+}
+
+// releaseParts gives OnRelease each next part that has passed its checks, and whose hold is over.
+func (s *Scheduler) releaseParts(seg *Segment) {
+	for seg.partsReleased < min(seg.holdsEnded, seg.partsMade) && !seg.parts[seg.partsReleased].Last {
+		index := seg.partsReleased
+		outputs := seg.partOfEachJob(index, s.checker.passedPart)
+		if outputs == nil {
+			return
+		}
+		for i, j := range seg.jobsWithParts() {
+			j.releasedParts = append(j.releasedParts, outputs[i])
+			j.releasedUnchecked = j.releasedUnchecked || !j.checked()
+		}
+		seg.partsReleased++
+		if seg.OnRelease != nil {
+			seg.OnRelease(outputs)
+		}
+	}
+}
+
+// partOfEachJob returns what find gives for each job whose parts go on. It returns nil if one has none yet, or the segment shows no more.
+func (seg *Segment) partOfEachJob(index int, find func(*job, int) *Output) (outputs []*Output) {
+	if seg.unwanted || seg.stage >= done || seg.wasDone {
+		return nil
+	}
+	for _, j := range seg.jobsWithParts() {
+		out := find(j, index)
+		if out == nil {
+			return nil
+		}
+		outputs = append(outputs, out)
+	}
+	return outputs
+}
+
+func (seg *Segment) jobsWithParts() []*job {
+	return slices.DeleteFunc(slices.Clone(seg.jobs), (*job).partsEnded)
+}
+
+// partsEnded reports whether nothing that is listed can go on from the job's released parts. The other jobs' then do not wait for it.
+func (j *job) partsEnded() bool {
+	return j.hopeless || j.refuted || len(j.releasedParts) < j.seg.partsReleased || j.changedEngine()
+}
+
+func (j *job) changedEngine() bool {
+	return len(j.releasedParts) > 0 && j.releasedParts[0].Receipt.Job.Engine != j.engine
+}
+
+// partsOf returns all the parts of a whole output, from any task that made it, or nil.
+func (j *job) partsOf(whole *task) []*Output {
+	for _, t := range slices.Concat([]*task{whole}, j.partMakers) {
+		complete := len(t.parts) == len(j.seg.parts) && !slices.ContainsFunc(t.parts, (*Output).flawed)
+		if complete && t.output != nil && !t.output.flawed() && t.agrees(whole) && !t.worker.Banned {
+			return t.parts
+		}
+	}
+	return nil
+}
+
+// refuteFrom reports a released part that a referee made otherwise, and those after it, which were encoded on top of it.
+func (j *job) refuteFrom(index int) {
+	if !j.refuted {
+		j.refuted = true
+		j.seg.reportWrong(j.releasedParts[index:])
+	}
+}
+
+// refuteByWhole reports whatever the job has handed over that is not in a referee's whole output.
+func (j *job) refuteByWhole(verdict *task) {
+	if right := partsWithin(verdict.output, j.releasedParts); right < len(j.releasedParts) && !j.changedEngine() {
+		j.refuteFrom(right)
+	}
+	if t := j.accepted; t != nil && j.handedOver && !t.agrees(verdict) {
+		parts := j.partsOf(t)
+		j.seg.reportWrong(slices.Concat([]*Output{t.output}, parts[partsWithin(verdict.output, parts):]))
+	}
+}
+
+// partsWithin counts how many of a rendition's first parts a whole output begins with.
+func partsWithin(whole *Output, parts []*Output) int {
+	rest := whole.Data
+	for i, part := range parts {
+		slice := part.Data
+		if i > 0 {
+			slice = slice[min(mpegts.TablesBytes, len(slice)):]
+		}
+		if !bytes.HasPrefix(rest, slice) {
+			return i
+		}
+		rest = rest[len(slice):]
+	}
+	return len(parts)
+}
+
+func (seg *Segment) reportWrong(outputs []*Output) {
+	if seg.OnWrong == nil {
+		return
+	}
+	hashes := make([]proof.Hash, len(outputs))
+	for i, out := range outputs {
+		hashes[i] = out.Receipt.Output
+	}
+	seg.OnWrong(hashes...)
+}
