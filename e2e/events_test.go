@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // ids returns those of the events so far, without repeats.
@@ -97,7 +97,7 @@ func TestGapsThatNoGatewayDecidedMakeEvents(t *testing.T) {
 	require.Equal(t, "news", h.await(fmt.Sprint("segment.gap/news/", live.dropNext()))["channel"])
 
 	n.Ledgers[0].Pause()
-	time.Sleep(playlist.Deadline + 3*time.Second)
+	time.Sleep(deadlines.Gap + 3*time.Second)
 	n.Ledgers[0].Resume()
 	live.end()
 	var gaps [][][]byte

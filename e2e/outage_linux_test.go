@@ -16,10 +16,10 @@ import (
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -84,7 +84,7 @@ func TestGatewayThatIsCutOffPassesItsEncodersOnAndSendsUploadersAway(t *testing.
 			require.Regexp(t, "503.*"+told, uploadClip(bounded(t), cutOff, upload.StreamKey, 1), "an upload in flight")
 			if err := uploadClip(bounded(t), healthy, upload.StreamKey, 1); err != nil {
 				require.ErrorContains(t, err, "gap")
-				require.Greater(t, time.Since(sent), playlist.Deadline, "another gateway lists it, unless its 6 s are over")
+				require.Greater(t, time.Since(sent), deadlines.Gap, "another gateway lists it, unless its 6 s are over")
 			}
 			for _, e := range encoders {
 				eventually(t, "a channel to move", func() bool { return e.nextSigner(healthy) == healthy })

@@ -52,7 +52,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
-		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
+		{File: "internal/deadlines/deadlines.go", Old: "Gap = 3 * SegmentLength", New: "Gap = 9 * time.Second"},
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
 		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.

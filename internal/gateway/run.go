@@ -9,11 +9,11 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
@@ -26,7 +26,7 @@ import (
 )
 
 // drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
-const drainTimeout = 12 * time.Second
+const drainTimeout = deadlines.Forget
 
 // Run serves until ctx ends, then finishes what it has taken and hands on what it holds.
 func Run(ctx context.Context, config Config) error {

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 func TestAPunctualUploadKeepsItsDeadlineBehindALateOne(t *testing.T) {
@@ -85,7 +85,7 @@ func TestABacklogThatArrivesOutOfOrderIsListedWholeByOneSlowWorker(t *testing.T)
 			worker <- struct{}{}
 			time.Sleep(1900 * time.Millisecond)
 			<-worker
-			assert.Less(u.t, time.Since(s.Ingested), playlist.Deadline, "position %d", s.Source.Position)
+			assert.Less(u.t, time.Since(s.Ingested), deadlines.Gap, "position %d", s.Source.Position)
 			return nil
 		}
 		u.ok(0, piece(0, 2000))

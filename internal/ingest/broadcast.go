@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -26,7 +27,7 @@ const (
 	// IdleTimeout allows for an encoder that starts just after a keyframe, with 10 s to the next.
 	IdleTimeout = 20 * time.Second
 	// callTimeout bounds each call of the pipeline, which decides any segment within 6 s of its end.
-	callTimeout = 10 * time.Second
+	callTimeout = deadlines.Answer
 	// retryPause separates two calls of a pipeline that is unavailable.
 	retryPause = 200 * time.Millisecond
 )
@@ -260,7 +261,7 @@ func (b *Broadcast) Finish() error {
 		b.request.Gone = !finished && !errors.Is(cause, ErrUnavailable)
 	}
 	switch {
-	case !finished && b.stall.waited >= playlist.Deadline: // What is left is too old to list, and would only bring the broadcast back on air.
+	case !finished && b.stall.waited >= deadlines.Gap: // What is left is too old to list, and would only bring the broadcast back on air.
 	case errors.Is(cause, ErrUnauthorized): // It would be refused too.
 	case !b.onAir && (errors.Is(cause, ErrMalformed) || OutOfMemory(cause)): // It must not take the channel over with the little that came before.
 	default:

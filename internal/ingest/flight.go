@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -118,7 +119,7 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
 	for {
 		arriving := !closed(f.ended)
-		overdue := !arriving && time.Since(f.ingested) >= playlist.Deadline
+		overdue := !arriving && time.Since(f.ingested) >= deadlines.Gap
 		result, err := b.submit(ctx, f)
 		f.noted = f.noted || MayBeNoted(err)
 		pause := retryPause

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -93,7 +94,7 @@ func (m member) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 }
 
 func startCommand(s ingest.Start) *pb.Command {
-	sender := &pb.Sender{Follows: s.Follows, UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds())}
+	sender := &pb.Sender{Follows: s.Follows, UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds())}
 	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()[:1]), Sender: sender, UploadEpoch: s.UploadEpoch}
 	return &pb.Command{Op: &pb.Command_Start{Start: start}}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -37,7 +38,7 @@ func TestAfterAnOutageEveryPositionIsSubmittedOrDeclaredOverdue(t *testing.T) {
 			assert.GreaterOrEqual(t, overdue, first, "an outage that ends at %s", end)
 			for _, s := range p.listed() {
 				if s.Source.Position < overdue && s.Source.Position >= first {
-					assert.GreaterOrEqual(t, end+200*time.Millisecond-s.Ingested.Sub(began), playlist.Deadline, "a young segment was given up")
+					assert.GreaterOrEqual(t, end+200*time.Millisecond-s.Ingested.Sub(began), deadlines.Gap, "a young segment was given up")
 				}
 			}
 			assert.Zero(t, p.listed()[len(p.listed())-1].Overdue, "it is not said for ever")
@@ -50,7 +51,7 @@ func TestAPositionThatIsUsedAgainIsNotOverdue(t *testing.T) {
 	at := func(broadcast uint64, p proof.Position) *proof.Source {
 		return &proof.Source{Broadcast: broadcast, Position: p}
 	}
-	u.Sent(at(1, 4), time.Now().Add(-playlist.Deadline))
+	u.Sent(at(1, 4), time.Now().Add(-deadlines.Gap))
 	require.EqualValues(t, 5, u.Overdue(at(1, 5)))
 	require.Zero(t, u.Overdue(at(1, 4)))
 	require.Zero(t, u.Overdue(at(2, 5)))

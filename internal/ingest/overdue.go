@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -37,7 +37,7 @@ func (u *Unanswered) Answered(src *proof.Source, ingested time.Time) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	maps.DeleteFunc(u.ingested, func(p proof.Position, at time.Time) bool {
-		return src.Broadcast == u.broadcast && (p == src.Position || p < src.Position && ingested.Sub(at) >= playlist.Deadline)
+		return src.Broadcast == u.broadcast && (p == src.Position || p < src.Position && ingested.Sub(at) >= deadlines.Gap)
 	})
 }
 
@@ -50,7 +50,7 @@ func (u *Unanswered) Overdue(src *proof.Source) proof.Position {
 
 func (u *Unanswered) overdue(src *proof.Source) (next proof.Position) {
 	for p, at := range u.ingested {
-		if src.Broadcast == u.broadcast && p < src.Position && time.Since(at) >= playlist.Deadline {
+		if src.Broadcast == u.broadcast && p < src.Position && time.Since(at) >= deadlines.Gap {
 			next = max(next, p+1)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -137,7 +138,7 @@ func TestUploadsThatTakeTurnsAtGatewaysLoseNothingInAPauseOfTheLedger(t *testing
 type cutOff struct{ member }
 
 func (cutOff) Submit(context.Context, ingest.Segment) (ingest.Result, error) {
-	time.Sleep(playlist.Deadline)
+	time.Sleep(deadlines.Gap)
 	return ingest.Result{}, ingest.ErrUnavailable
 }
 

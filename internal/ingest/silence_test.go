@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/clip"
@@ -57,7 +58,7 @@ func TestASilentEncodersLastFramesAreListedInTimeOrNever(t *testing.T) {
 		p, sent := new(pipeline), time.Now()
 		require.Error(t, connection(t, p, append(clip.Segment(0), clip.Segment(1)...), time.Minute))
 		for _, s := range p.listed() {
-			assert.Less(t, s.Ingested.Sub(sent), playlist.Deadline)
+			assert.Less(t, s.Ingested.Sub(sent), deadlines.Gap)
 		}
 		assert.InDelta(t, 2*clip.SegmentFrames, p.frames(), 5, "only those that B-frames could still precede are lost")
 	})

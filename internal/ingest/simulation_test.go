@@ -18,7 +18,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
@@ -221,7 +221,7 @@ func (s *simulation) play() {
 	}
 	stop()
 	s.requests.Wait()
-	time.Sleep(2 * playlist.Deadline)
+	time.Sleep(2 * deadlines.Gap)
 	s.close()
 }
 
@@ -277,7 +277,7 @@ func (s *simulation) checkAnswers(f *simFile, fail func(string, ...any)) {
 			fail("%s got %d: %s", f, a.status, a.text)
 		}
 	}
-	if s.wasCalm(f.made.Add(-f.length-playlist.Deadline), f.made.Add(playlist.Deadline)) && !whole {
+	if s.wasCalm(f.made.Add(-f.length-deadlines.Gap), f.made.Add(deadlines.Gap)) && !whole {
 		fail("%s met no fault, and is not listed whole", f)
 	}
 }
@@ -292,7 +292,7 @@ func (s *simulation) checkPositions(f *simFile, fail func(string, ...any)) {
 		if position != int(first.position) {
 			fail("%s had position %d, and is listed at %d", f, first.position, position)
 		}
-		if waited := shown.decided.Sub(first.ended); waited > playlist.Deadline+10*time.Millisecond {
+		if waited := shown.decided.Sub(first.ended); waited > deadlines.Gap+10*time.Millisecond {
 			fail("%s was listed %s after it came", f, waited)
 		}
 	}

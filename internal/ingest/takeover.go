@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -53,7 +54,7 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	now, length := b.server.present(), time.Duration(c.Ms)*time.Millisecond
 	unread := b.backlog.unread(now, length)
 	err := error(playlist.ErrStale)
-	if b.request.Flaw = flawOf(b.cutter); unread < playlist.Deadline {
+	if b.request.Flaw = flawOf(b.cutter); unread < deadlines.Gap {
 		err = b.server.Preview(context.WithoutCancel(b.ctx), &b.request, c)
 	}
 	if err == nil {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
@@ -112,7 +113,7 @@ const causeUnread = "this gateway was paused or short of CPU, or was waiting to 
 
 // blame corrects the cause of a gap that lying unread has made.
 func (f *Flight) blame() {
-	if f.Result.Gap && f.unread > playlist.Deadline/2 {
+	if f.Result.Gap && f.unread > deadlines.Gap/2 {
 		f.Result.Cause = causeUnread
 	}
 }

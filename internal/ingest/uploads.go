@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -171,7 +172,7 @@ func (b *Broadcast) SkipPositions(count int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.current.Next += proof.Position(count); count > 0 {
-		b.unanswered.Sent(&proof.Source{Broadcast: b.current.Number, Position: b.current.Next - 1}, time.Now().Add(-playlist.Deadline))
+		b.unanswered.Sent(&proof.Source{Broadcast: b.current.Number, Position: b.current.Next - 1}, time.Now().Add(-deadlines.Gap))
 	}
 }
 

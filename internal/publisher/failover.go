@@ -8,14 +8,12 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 const (
-	// After resendFor a segment can only be a gap. Requests in flight get until giveUpAfter to say so.
-	resendFor   = 6 * time.Second
-	giveUpAfter = 10 * time.Second
 	// retryPause separates two requests to a gateway that failed, and any two repeats at gateways that have refused.
 	retryPause = 250 * time.Millisecond
 	// A segment that is this near its end is sent again at once.
@@ -28,7 +26,7 @@ const (
 )
 
 var (
-	errNoAnswer = fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, giveUpAfter)
+	errNoAnswer = fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, deadlines.Answer)
 	errSilent   = fmt.Errorf("%w: it has given no sign of life", ingest.ErrUnavailable)
 )
 
@@ -143,7 +141,7 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			}
 			return e.reply, nil
 		}
-		if age := r.age(); err == nil && (age >= giveUpAfter || (age >= resendFor && r.running == 0)) {
+		if age := r.age(); err == nil && (age >= deadlines.Answer || (age >= deadlines.Gap && r.running == 0)) {
 			err = r.failure
 		}
 		if err != nil {
@@ -248,7 +246,7 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 			r.forgetHome(i)
 		}
 		// One that has kept a segment to its last moment was waiting out an outage that all of them have.
-		if broke || r.age() < resendFor {
+		if broke || r.age() < deadlines.Gap {
 			r.leave(i)
 		}
 	}
@@ -256,7 +254,7 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	if spare := r.timeToSpare(); broke && hadOpened && r.running == 0 && spare > 0 {
 		r.wait(spare)
 		r.promised = true
-	} else if next := r.referredTo(err); next >= 0 && r.lanes[next].cancel == nil && !r.lanes[next].refused && r.age() < resendFor {
+	} else if next := r.referredTo(err); next >= 0 && r.lanes[next].cancel == nil && !r.lanes[next].refused && r.age() < deadlines.Gap {
 		r.settle(next)
 		r.launch(ctx, next)
 	} else if i == r.latest || r.running == 0 {
@@ -276,7 +274,7 @@ func (r *race) timeToSpare() time.Duration {
 }
 
 func (r *race) timeOut(ctx context.Context) {
-	if time.Since(r.due) > ownStall && r.age() < resendFor {
+	if time.Since(r.due) > ownStall && r.age() < deadlines.Gap {
 		r.wait(ownStall)
 		return
 	}
@@ -325,7 +323,7 @@ func (r *race) launch(ctx context.Context, i int) {
 
 // launchNext tries the next gateway that is neither busy with this request nor resting. If there is none, it waits to look again.
 func (r *race) launchNext(ctx context.Context) bool {
-	for step := 1; step <= len(r.lanes) && r.age() < resendFor; step++ {
+	for step := 1; step <= len(r.lanes) && r.age() < deadlines.Gap; step++ {
 		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 && r.worthTrying(i) {
 			if r.lanes[i].refused && !r.mayRepeat() {
 				continue

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
@@ -62,7 +63,7 @@ func (s *Sender) Forward(ctx context.Context, seg ingest.Segment, authorization 
 // Ask posts a body to one gateway after another, each at most once, until one answers or gives a refusal that all would.
 // The sender then stays with that gateway. A silent one's request is left running beside the next.
 func (s *Sender) Ask(ctx context.Context, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, giveUpAfter, errNoAnswer)
+	ctx, cancel := context.WithTimeoutCause(ctx, deadlines.Answer, errNoAnswer)
 	defer cancel()
 	q := s.newQuestion(&request{path: path, body: body, question: true})
 	defer q.silence.Stop()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
@@ -56,14 +57,14 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 	switch home := r.refusedBy(refuser); {
 	case home >= 0 && r.lanes[home].cancel != nil:
 		return false
-	case home >= 0 && r.age() < resendFor:
+	case home >= 0 && r.age() < deadlines.Gap:
 		next = home // It still has room set aside for the channel.
 	case r.askedAnother || len(r.lanes) == 1 || referred && referral.URL == "":
 		return false
 	default:
 		r.askedAnother = true
 	}
-	if r.failure = refusal; next >= 0 && r.lanes[next].cancel == nil && r.age() < resendFor {
+	if r.failure = refusal; next >= 0 && r.lanes[next].cancel == nil && r.age() < deadlines.Gap {
 		r.launch(ctx, next)
 	} else if r.running == 0 || r.lanes[r.latest].cancel == nil {
 		r.launchNext(ctx)

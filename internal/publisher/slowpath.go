@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
@@ -15,8 +16,6 @@ import (
 const (
 	// A path's rate is taken over at least rateWindow, which two heartbeats span.
 	rateWindow = 900 * time.Millisecond
-	// A segment that will have arrived only at the age of lateAfter is at risk. A copy must be found needed, sent and transcoded within 6 s.
-	lateAfter  = 4 * time.Second
 	trialEvery = 30 * time.Second
 	// A round trip of more than freeTrip has waited in a queue.
 	freeTrip = 300 * time.Millisecond
@@ -86,7 +85,7 @@ func (r *race) watchPath(ctx context.Context, i, received int) {
 	}
 	// A path that carries more than the stream is catching up after a dip.
 	losing := fastest*float64(r.sending.Load())*float64(whole.Trailer.Source.DurationMs)/1000 < float64(len(whole.Data))
-	if losing && r.running == 1 && len(r.lanes) > 1 && r.age() < resendFor && l.path.arrival.Sub(r.since) > lateAfter && r.beginTrial() {
+	if losing && r.running == 1 && len(r.lanes) > 1 && r.age() < deadlines.Gap && l.path.arrival.Sub(r.since) > deadlines.Late && r.beginTrial() {
 		r.slow = i + 1
 		r.launchNext(ctx)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // A channel's conditions.
@@ -136,7 +136,7 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 
 // explainedGaps reports whether a gateway had a cause for gaps within the time that the playlist covers.
 func (c *Channel) explainedGaps() bool {
-	t, coveredMs := c.Trouble, int64(c.Listed)*2000+playlist.Deadline.Milliseconds()
+	t, coveredMs := c.Trouble, int64(c.Listed)*2000+deadlines.Gap.Milliseconds()
 	return c.pulse.PausedMs > 0 || t != nil && t.Kind != "broke-off" && t.Kind != "damage" && t.AgeMs < coveredMs
 }
 

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 const (
@@ -29,10 +29,10 @@ func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 	if !down {
 		return b.lastDown.Add(time.Duration(float64(end.Sub(b.oldest)) / catchUp)).Sub(now)
 	}
-	if now.Sub(b.lastDown) > playlist.Deadline {
+	if now.Sub(b.lastDown) > deadlines.Gap {
 		b.firstDown, b.oldest = now, end
 	}
-	b.oldest, b.lastDown = now.Add(max(min(b.oldest.Sub(now), end.Sub(now)), b.firstDown.Sub(now), leastTime-playlist.Deadline)), now
+	b.oldest, b.lastDown = now.Add(max(min(b.oldest.Sub(now), end.Sub(now)), b.firstDown.Sub(now), leastTime-deadlines.Gap)), now
 	return lookEvery
 }
 
@@ -41,9 +41,9 @@ func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 func (w *Watch) Turn(channel string, end time.Time) (wait time.Duration, err error) {
 	now := time.Now()
 	err = w.ShouldNotBuy(channel)
-	if now.Sub(end) >= playlist.Deadline && !w.Playlists.Down(channel) {
+	if now.Sub(end) >= deadlines.Gap && !w.Playlists.Down(channel) {
 		return 0, nil // It buys nothing, and opening it makes its gap.
-	} else if err != nil && (w.standing(channel).behind >= 0 || now.Sub(end) >= playlist.Deadline) {
+	} else if err != nil && (w.standing(channel).behind >= 0 || now.Sub(end) >= deadlines.Gap) {
 		return 0, err
 	}
 	return w.backlogs[w.Playlists.Group(channel)].wait(now, end, err != nil), nil

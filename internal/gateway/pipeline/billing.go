@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -122,7 +123,7 @@ func (t *transcoding) sentLate() bool { return !t.in.Delegated && t.age > blamed
 
 // gapCameEarly reports whether a gap came well before the deadline, though this gateway did not offer one.
 func (t *transcoding) gapCameEarly() bool {
-	early := time.Since(t.source.Ingested) < playlist.Deadline-blamedDelay
+	early := time.Since(t.source.Ingested) < deadlines.Gap-blamedDelay
 	return early && (len(t.offered) > 0 || t.lost())
 }
 

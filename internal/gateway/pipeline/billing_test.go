@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
@@ -37,8 +37,8 @@ func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 			gap := &transcoding{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source), reopened: c.reopened}
 			gap.source.Ingested, gap.times.Leased, gap.age, gap.listing = time.Now(), time.Now(), c.age, c.listing
 			p.Channels.Slept(time.Now(), awake)
-			time.Sleep(playlist.Deadline)
-			awake += playlist.Deadline - c.slept
+			time.Sleep(deadlines.Gap)
+			awake += deadlines.Gap - c.slept
 			require.Equal(t, c.want, p.chargeForGap(gap, nil, c.abandoned), name)
 		})
 	}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -210,7 +211,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
-			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows,
+			UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds()), Follows: s.Follows,
 			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Registry.Ends(s.Channel), Switch: s.Switch,
 		},
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -27,12 +28,12 @@ const reviewLasts = 300 * time.Millisecond
 const shortestCheck = 700 * time.Millisecond
 
 // tellFor is how long a gateway tries to tell the playlist group of a failed check. No position outlasts it.
-const tellFor = 2 * playlist.Deadline
+const tellFor = deadlines.Forget
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
 func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playlist.Entry, []rendition, error) {
-	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
+	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(deadlines.Gap))
 	defer cancel()
 	standard, lasts := scheduler.Sampled, reviewLasts
 	if t.exposed() {
@@ -55,7 +56,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			lasts *= 2 // Or a slow ledger would list nothing.
 		case errors.Is(err, playlist.ErrDisputed):
 			standard = scheduler.Refereed
-		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < playlist.Deadline-shortestCheck:
+		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < deadlines.Gap-shortestCheck:
 			// The gateway that took the position over has failed, and its check may have rejected these outputs.
 			standard = max(standard, scheduler.Checked)
 		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -24,7 +24,7 @@ const (
 	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
 	senderGone = time.Second
 	// A gateway that lives but cannot list keeps a segment whose workers have it this long. That leaves another the time to make and check it.
-	keptFor = playlist.Deadline - 2500*time.Millisecond
+	keptFor = deadlines.Gap - 2500*time.Millisecond
 	// While nothing comes, a gateway looks this often whether the segment has gone elsewhere.
 	lookEvery = 2 * segment.LongestChunkMs * time.Millisecond
 )
@@ -79,7 +79,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 			heard = p.Awake()
 			read.hasher.Follow(next.Data)
 		}
-		left := min(senderSilence-(p.Awake()-heard), time.Until(t.end.Add(playlist.Deadline)))
+		left := min(senderSilence-(p.Awake()-heard), time.Until(t.end.Add(deadlines.Gap)))
 		if left <= 0 {
 			return errWantsWhole
 		}
@@ -120,7 +120,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 		return err
 	}
 	t.claim.End(&src.Trailer, t.sole())
-	if !p.awaitListable(ctx, t, src.Ingested.Add(playlist.Deadline-shortestCheck)) {
+	if !p.awaitListable(ctx, t, src.Ingested.Add(deadlines.Gap-shortestCheck)) {
 		return errUnsure
 	}
 	t.times.Confirmed = time.Now()

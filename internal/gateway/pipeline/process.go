@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -100,7 +101,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	if abandoned && !in.Pinned {
 		// Its publisher has gone to a gateway that can list all of it.
 		renditions = nil
-		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
+		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(deadlines.Gap)))
 	}
 
 	entry, renditions, err := p.list(ctx, t, renditions)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/status"
@@ -63,9 +64,9 @@ func (p *Pipeline) cause(t *transcoding, all, abandoned bool) string {
 // delay names what took most of a segment's 6 s, if that was neither its workers nor its listing. It could be worked on from cleared.
 func (p *Pipeline) delay(t *transcoding, cleared time.Time) string {
 	switch ingested := t.source.Ingested; {
-	case p.Channels.Slept(ingested, p.Awake()) > playlist.Deadline/2:
+	case p.Channels.Slept(ingested, p.Awake()) > deadlines.Gap/2:
 		return "this gateway was paused or short of CPU; neither the encoder nor a worker is at fault"
-	case cleared.Sub(ingested) <= playlist.Deadline/2:
+	case cleared.Sub(ingested) <= deadlines.Gap/2:
 		return ""
 	case t.in.Delegated:
 		return "the ledger did not give it funds and its position in time"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// submitTimeout is well past a segment's length, and the 6 s after which it can only be a gap.
-	submitTimeout = 12 * time.Second
+	submitTimeout = deadlines.Forget
 	// checkEvery is how often whoever waits for a segment looks for an outage.
 	checkEvery = 200 * time.Millisecond
 )

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -53,7 +54,7 @@ func TestEveryTicketOfAListedJobIsChargedWithItsChecksAndHedges(t *testing.T) {
 	all := w.offer(20, 20*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
 		return w.stream(channel, func(o *outcome) { o.lastMs = 1900 + 20*uint32(channel) })
 	})
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, all...)
 	require.Positive(t, w.Counts.Tasks[purposeCheck])
 	require.Positive(t, w.Counts.Tasks[purposeHedge])
@@ -78,7 +79,7 @@ func TestTheNewTicketOfALateResultHasItsJobsCharge(t *testing.T) {
 		w.unlisted = true
 		o, holder, task := w.silenced()
 		w.Disconnect(holder.Worker)
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		w.Unlisted(o.Segment)
 		w.Bill(o.Segment, nil, charge)
 		from := len(w.tickets)
@@ -100,7 +101,7 @@ func TestADamagedSourceIsChargedThoughItIsAGap(t *testing.T) {
 	}
 	from := len(w.tickets)
 	w.whole(0)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.Positive(t, w.standing(from))
 	require.Equal(t, w.standing(from), w.charged(from, v1.Book_CHARGE_CHARGED))
 }
@@ -122,7 +123,7 @@ func TestResultThatCrossesItsCancelCountsAsACopy(t *testing.T) {
 		o, holder, task := w.crossed(t, checkPercent)
 		holder.deliver(task)
 		holder.frozen = false
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		requireComplete(t, o)
 		require.Equal(t, copies*task.Pay.Ticket.Size, w.standing(from), "with %d%% checked", checkPercent)
 	}

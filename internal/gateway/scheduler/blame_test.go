@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -38,7 +39,7 @@ func TestSourceWhoseTopRenditionBreaksItsWholeAttemptBlamesNobody(t *testing.T) 
 		}
 	}
 	o := w.whole(0)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.True(t, o.done)
 	for _, f := range w.fleet {
 		require.Zero(t, f.failures)
@@ -75,7 +76,7 @@ func TestSourceThatIsTooSlowEverywhereBlamesNobody(t *testing.T) {
 		f.slow = 100
 	}
 	o := w.whole(0)
-	w.run(gapAfter + TickEvery)
+	w.run(deadlines.Gap + TickEvery)
 	require.True(t, o.done)
 	w.everyWorker(func(f *fakeWorker) { require.Zero(t, f.failures) })
 }
@@ -102,7 +103,7 @@ func TestOneBurstOfLateTasksEjectsAWorkerOnlyBriefly(t *testing.T) {
 	for channel := range 40 {
 		w.whole(channel)
 	}
-	w.run(gapAfter + TickEvery)
+	w.run(deadlines.Gap + TickEvery)
 	w.everyWorker(func(f *fakeWorker) { f.slow = 1 })
 	w.run(2 * time.Second)
 	requireComplete(t, w.load(4, 4*time.Second)...)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 func TestResultsThatLieUnreadAreNotBoughtAgainThoughTheGatewaySeemsWell(t *testing.T) {
@@ -32,7 +34,7 @@ func TestNoCheckOrHedgeStartsThatCannotBeListed(t *testing.T) {
 				task.withheld = true
 			}
 		}
-		w.run(gapAfter - 200*time.Millisecond)
+		w.run(deadlines.Gap - 200*time.Millisecond)
 		require.False(t, o.done)
 		before := w.Counts.Tasks
 		w.noReruns = false
@@ -167,7 +169,7 @@ func TestAttemptThatNeverLeftCostsNothingAndStartsAgain(t *testing.T) {
 	w := warm(t, 20)
 	o := w.stream(0)
 	holder, _ := w.holder(o)
-	require.WithinRange(t, o.attempts[0].startBy, w.clock, w.clock.Add(gapAfter))
+	require.WithinRange(t, o.attempts[0].startBy, w.clock, w.clock.Add(deadlines.Gap))
 	unsent := holder.running
 	holder.running = nil
 	for _, task := range unsent {

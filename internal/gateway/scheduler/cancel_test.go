@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // silenced submits a segment and silences its worker, as a full or cut link would.
@@ -24,7 +26,7 @@ func TestResultThatCrossesItsCancelIsEarnedUntilItsRenditionIsListed(t *testing.
 		w.run(wait)
 		require.NotZero(t, task.cancelled)
 		holder.deliver(task)
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		require.False(t, w.void[task.Pay], wait)
 	}
 }
@@ -129,7 +131,7 @@ func TestAbandonedSegmentCostsNothingMore(t *testing.T) {
 	}
 	require.True(t, o.done)
 	sent := len(w.tickets)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.Len(t, w.tickets, sent)
 	for _, pay := range w.tickets[issued:] {
 		require.True(t, w.void[pay])
@@ -157,7 +159,7 @@ func TestLateResultTakesBackAWrongOutputThatIsNotYetListed(t *testing.T) {
 	require.False(t, o.done)
 	w.everyWorker(func(f *fakeWorker) { f.answer = nil })
 	honest.deliver(right)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, o)
 	require.NotZero(t, w.Counts.FoundWrong)
 }
@@ -173,7 +175,7 @@ func TestLateResultCannotStandInForACheck(t *testing.T) {
 	first.deliver(silent)
 	colluder.deliver(copied)
 	require.Nil(t, j.accepted)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, o)
 }
 

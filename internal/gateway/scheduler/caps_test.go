@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -57,7 +58,7 @@ func TestChannelsUnderEveryCapAreTrimmedBeforeTheyHaveGaps(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(3) {
 				w, all := underCaps(t, seed, c.rates, c.channels)
-				w.run(segmentTime + gapAfter)
+				w.run(segmentTime + deadlines.Gap)
 				for limit, segments := range all {
 					gaps := slices.DeleteFunc(slices.Clone(segments), func(o *outcome) bool { return len(o.Outputs) > 0 })
 					require.Equal(t, 0, len(gaps), "gaps under cap %d", limit)
@@ -107,7 +108,7 @@ func TestChannelsThatCanPayForNobodyAreNoShortage(t *testing.T) {
 	fleet := w.Fleet()
 	require.InDelta(t, 2*cores(w.fleet[1].capacity), fleet.Credit, 0.001)
 	require.Zero(t, fleet.Waiting)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, all[4]...)
 }
 
@@ -123,7 +124,7 @@ func TestAnAccountThatPaysDearWorkersHidesNoShortageOfCheapOnes(t *testing.T) {
 	fleet := w.Fleet()
 	require.InDelta(t, cores(w.fleet[0].capacity), fleet.Credit, 0.001)
 	require.InDelta(t, 3*cores(w.fleet[0].capacity), fleet.Dearer[0].Credit, 0.001)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, rich...)
 	for _, o := range poor {
 		require.NotEmpty(t, o.Outputs)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -115,7 +116,7 @@ func TestEveryJobOfAResentSegmentIsChecked(t *testing.T) {
 	for channel := range 8 {
 		all = append(all, w.whole(channel, func(o *outcome) { o.Resent = true }))
 	}
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.NotEmpty(t, w.fleet[0].history)
 	requireComplete(t, all...)
 }
@@ -297,10 +298,10 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 				anyone.Draw(t, "worker").reconnect(rapid.SampledFrom([]string{"", "", "new"}).Draw(t, "engine"))
 			},
 		})
-		w.run(disputeFor + gapAfter + 10*time.Second)
+		w.run(disputeFor + deadlines.Gap + 10*time.Second)
 		for _, o := range all {
 			require.True(t, o.done)
-			require.LessOrEqual(t, o.wait, gapAfter)
+			require.LessOrEqual(t, o.wait, deadlines.Gap)
 			require.False(t, slices.ContainsFunc(o.Outputs, func(out Output) bool { return out.Malformed || out.Missing }))
 		}
 		require.Empty(t, w.segments)
@@ -335,7 +336,7 @@ func TestDisputeThatARefereeNeverRulesOnIsLetGo(t *testing.T) {
 	w.fleet[0].answer = nil
 	w.run(time.Second)
 	w.whole(0, func(o *outcome) { o.Resent = true })
-	w.run(disputeFor + gapAfter)
+	w.run(disputeFor + deadlines.Gap)
 	require.Positive(t, w.Counts.Tasks[purposeDispute])
 	require.Zero(t, w.checker.disputes)
 	require.Empty(t, w.referees[0].tasks)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -14,7 +15,7 @@ func (w *world) checkedLoad(percent uint32, channels int, length time.Duration) 
 	all := w.offer(channels, length, func(channel int, _ ...func(*outcome)) *outcome {
 		return w.stream(channel, func(o *outcome) { o.CheckPercent = percent })
 	})
-	w.run(segmentTime + gapAfter + TickEvery)
+	w.run(segmentTime + deadlines.Gap + TickEvery)
 	return all
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -27,7 +28,7 @@ func TestSenderThatDamagesItsLastFrameAndLeavesPays(t *testing.T) {
 				}
 			}
 		}
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		require.True(t, o.done)
 		for _, task := range holder.history {
 			require.Equal(t, damaged, !w.void[task.Pay])

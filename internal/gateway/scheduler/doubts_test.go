@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -36,13 +37,13 @@ func TestDoubtsThatGapsLeaveCauseNoMoreGaps(t *testing.T) {
 	leave(referee.capacity)
 	w.offer(1, 10*time.Second, checked)
 	later := w.offer(1, time.Minute, checked)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, later...)
 
 	w.run(disputeFor)
 	leave(0)
 	checked(0)
-	w.run(segmentTime + gapAfter + time.Second)
+	w.run(segmentTime + deadlines.Gap + time.Second)
 	require.Equal(t, 1, w.checker.disputes)
 	referee.history = nil
 	leave(referee.capacity)

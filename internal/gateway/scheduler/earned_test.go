@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -22,7 +23,7 @@ func TestConvictionVoidsNoTicketThatHasAResult(t *testing.T) {
 	w.run(time.Second) // The other two are on their way.
 	w.ban(honest.Key)
 	honest.unread = false
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.Empty(t, o.Outputs)
 	require.Len(t, honest.history, 4)
 	for _, task := range honest.history {
@@ -36,7 +37,7 @@ func TestFaultyRefereeVoidsNoTicket(t *testing.T) {
 	honest, referee := w.fleet[0], w.fleet[1]
 	referee.answer = lie
 	w.whole(0, func(o *outcome) { o.Ladder, o.Resent = o.Ladder[:1], true })
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.True(t, honest.Banned)
 	require.False(t, w.void[honest.history[0].Pay])
 }
@@ -52,7 +53,7 @@ func TestDamagedSourceIsPaidForAsFarAsItCame(t *testing.T) {
 			f.answer(task)
 		}
 	}
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.True(t, o.done)
 	require.Len(t, holder.history, 4)
 	w.everyWorker(func(f *fakeWorker) {
@@ -70,7 +71,7 @@ func TestWorkerThatCallsASoundSourceDamagedIsNotPaid(t *testing.T) {
 		w.fleet[20].answer = func(task *fakeTask) { task.decline = referee }
 		issued := len(w.tickets)
 		w.whole(0)
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		require.Greater(t, len(w.tickets), issued)
 		for _, pay := range w.tickets[issued:] {
 			require.True(t, w.void[pay], name)

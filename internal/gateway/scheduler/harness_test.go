@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -237,7 +238,7 @@ func (w *world) arrive(o *outcome) (ended bool) {
 // load streams each channel a segment every two seconds, and then lets the last ones finish.
 func (w *world) load(channels int, length time.Duration) []*outcome {
 	all := w.offer(channels, length, w.stream)
-	w.run(segmentTime + gapAfter + TickEvery)
+	w.run(segmentTime + deadlines.Gap + TickEvery)
 	return all
 }
 

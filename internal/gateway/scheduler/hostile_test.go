@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -94,7 +95,7 @@ func TestSourceThatIsSlowEverywhereButFinishesBlamesNobody(t *testing.T) {
 		f.slow = 6
 	}
 	o := w.whole(0)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, o)
 	w.everyWorker(func(f *fakeWorker) { require.Zero(t, f.failures) })
 }
@@ -107,7 +108,7 @@ func TestOneBroadcastersHardSourcesEjectNobody(t *testing.T) {
 	for channel := range 100 {
 		w.whole(channel)
 	}
-	w.run(gapAfter + TickEvery)
+	w.run(deadlines.Gap + TickEvery)
 	ejected := 0
 	w.everyWorker(func(f *fakeWorker) {
 		if f.ejectedUntil.After(w.clock) {
@@ -133,7 +134,7 @@ func TestWorkerThatWithholdsLosesItsJobThoughHedgesAreSpent(t *testing.T) {
 	o := w.stream(0)
 	_, task := w.holder(o)
 	task.withheld, w.hedges = true, 0
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, o)
 }
 
@@ -144,7 +145,7 @@ func TestGatewaysOwnPausePastTheDeadlineEjectsNobody(t *testing.T) {
 		w.whole(channel)
 	}
 	w.run(time.Second)
-	w.clock = w.clock.Add(gapAfter)
+	w.clock = w.clock.Add(deadlines.Gap)
 	w.run(TickEvery)
 	w.everyWorker(func(f *fakeWorker) { require.False(t, f.ejectedUntil.After(w.clock)) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -78,7 +79,7 @@ func TestChunksThatMisstateTheirWorkAreNoFailureOfTheirWorker(t *testing.T) {
 			w.run(time.Second)
 			w.End(o.Segment, prefix(2000), w.trailer(o), true)
 			w.act()
-			w.run(gapAfter)
+			w.run(deadlines.Gap)
 			requireComplete(t, o)
 			w.requireNoBlame(t)
 			require.Equal(t, frames > 2, w.Counts.Tasks[purposeHedge] > hedges)

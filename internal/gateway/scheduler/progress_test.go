@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -153,11 +154,11 @@ func TestHedgeThatIsOnTimeIsAwaitedPastFourSeconds(t *testing.T) {
 	w := newWorld(20, 1)
 	w.everyWorker(func(f *fakeWorker) { f.slow = 4.5 })
 	w.offer(10, time.Minute, w.whole)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	o := w.whole(0)
 	_, task := w.holder(o)
 	task.withheld = true
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, o)
 	require.Greater(t, o.wait, settleAfter)
 }
@@ -233,7 +234,7 @@ func TestSegmentThatItsSenderLeftIsPaidForAndNotBoughtAgain(t *testing.T) {
 }
 
 func TestGatewaysOwnPauseBlamesNobody(t *testing.T) {
-	for _, pause := range []time.Duration{time.Second, 2 * gapAfter} {
+	for _, pause := range []time.Duration{time.Second, 2 * deadlines.Gap} {
 		w := warm(t, 20)
 		before := w.Counts
 		all := w.offer(40, time.Second, w.whole)
@@ -242,7 +243,7 @@ func TestGatewaysOwnPauseBlamesNobody(t *testing.T) {
 		require.Equal(t, before.Stalls, w.Counts.Stalls)
 		require.Equal(t, before.Tasks[purposeHedge], w.Counts.Tasks[purposeHedge])
 		w.everyWorker(func(f *fakeWorker) { require.Zero(t, f.failures) })
-		if pause < gapAfter {
+		if pause < deadlines.Gap {
 			requireComplete(t, all...)
 			require.Empty(t, w.void)
 		}
@@ -259,7 +260,7 @@ func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
 	for _, f := range w.fleet {
 		f.unread = true
 	}
-	w.run(gapAfter + 2*cancelTimeout)
+	w.run(deadlines.Gap + 2*cancelTimeout)
 	require.Equal(t, before.Stalls, w.Counts.Stalls)
 	require.Equal(t, before.Tasks[purposeHedge], w.Counts.Tasks[purposeHedge])
 	for _, f := range w.fleet {

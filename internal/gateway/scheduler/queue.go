@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // A lowest rendition takes about this share of the time of a whole ladder. That may be slow, and has to be listed too.
@@ -46,7 +48,7 @@ func (s *Scheduler) pump() {
 
 // timeLeft is how much longer an attempt can wait, and end before the segment becomes a gap. It takes a share of a whole ladder's time.
 func (s *Scheduler) timeLeft(seg *Segment, share float64) time.Duration {
-	return gapAfter - seg.age(s.now) - min(s.paceOf(seg).of(uint32(share*float64(seg.input.Ms))), gapAfter/2)
+	return deadlines.Gap - seg.age(s.now) - min(s.paceOf(seg).of(uint32(share*float64(seg.input.Ms))), deadlines.Gap/2)
 }
 
 func (seg *Segment) mayBuy(why purpose) bool {

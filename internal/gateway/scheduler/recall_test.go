@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -120,7 +121,7 @@ func TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing(t *testing.T) {
 	w.unlisted = true // The ledger pauses.
 	from := len(w.tickets)
 	o := w.stream(0)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	w.lose(o.Segment)
 	w.run(time.Minute)
 	require.Positive(t, w.standing(from), "its workers are paid")

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -43,7 +44,7 @@ func (s *Scheduler) want(jobs []*job) {
 	needed := cost(jobs, purposeReferee)
 	for _, w := range s.referees {
 		if jobs[0].fits(w) && (needed >= w.wanted || !s.now.Before(w.wantedUntil)) {
-			w.wanted, w.wantedUntil = needed, s.now.Add(gapAfter)
+			w.wanted, w.wantedUntil = needed, s.now.Add(deadlines.Gap)
 		}
 	}
 }

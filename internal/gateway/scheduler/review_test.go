@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // delay holds back what a worker sends. Either the gateway is behind on that link, or the link is slow and seems silent.
@@ -142,6 +144,6 @@ func TestRefereesResultThatCrossesItsCancelIsCompared(t *testing.T) {
 	w.until(t, func() bool { return j.accepted != nil })
 	require.False(t, o.done)
 	referee.unread = false
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, o)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -17,7 +18,7 @@ import (
 func TestSegmentWithNoWorkersIsAGap(t *testing.T) {
 	w := newWorld(0, 1)
 	o := w.whole(0)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	require.True(t, o.done)
 	require.Empty(t, o.Outputs)
 	require.Zero(t, w.Fleet())
@@ -83,7 +84,7 @@ func TestOverloadShowsAsAQueueThatEnds(t *testing.T) {
 	require.Greater(t, fleet.Waiting, 100)
 	require.Len(t, fleet.Cuts, 2400)
 	require.Less(t, fleet.Free, fleet.Capacity/10)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	requireComplete(t, w.load(100, 4*time.Second)...)
 	require.Zero(t, w.Fleet().Waiting)
 }

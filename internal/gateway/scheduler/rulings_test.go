@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -157,7 +158,7 @@ func TestWorkersThatBoastDoNotAttractChecks(t *testing.T) {
 		w.everyWorker(func(f *fakeWorker) { f.slow = 3 })
 		w.run(time.Second)
 		all := w.offer(20, time.Minute, func(channel int, _ ...func(*outcome)) *outcome { return w.stream(channel, resent) })
-		w.run(segmentTime + gapAfter)
+		w.run(segmentTime + deadlines.Gap)
 		requireComplete(t, all...)
 		first, both := 0, 0
 		for _, o := range all {
@@ -208,7 +209,7 @@ func TestAMereDoubtIsHeardThoughItsSegmentBecomesAGap(t *testing.T) {
 	o := w.whole(0)
 	w.until(t, func() bool { return o.jobs[3].accepted != nil })
 	w.checker.doubt(o.jobs[3].accepted)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	w.Unlisted(o.Segment)
 	w.run(3 * time.Second)
 	require.True(t, cheat.Banned)

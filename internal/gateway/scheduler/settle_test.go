@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // As with ffmpeg, an attempt's renditions end together. Those behind the first would cross their cancels, and be paid for all the same.
@@ -15,7 +17,7 @@ func TestResultsThatComeTogetherAfterTheLastCallAreListedTogether(t *testing.T) 
 	}{
 		"just behind the first":     {lastCall + TickEvery, 3 * TickEvery, 4},
 		"held back":                 {lastCall + TickEvery, endingGrace + TickEvery, 1},
-		"with no time left to list": {gapAfter - leastToList, TickEvery, 1},
+		"with no time left to list": {deadlines.Gap - leastToList, TickEvery, 1},
 	} {
 		w := alone(t)
 		w.fleet[0].answer, w.fleet[1].answer = withhold, withhold

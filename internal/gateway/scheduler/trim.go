@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 const (
@@ -46,7 +48,7 @@ type partPlan struct {
 
 // overfull reports whether segments have kept waiting for longer than trimming takes to work.
 func (p *partPlan) overfull(now time.Time) bool {
-	return p.fullUntil.Sub(now) > fullFor-time.Second && now.Sub(p.fullSince) > gapAfter+fullFor
+	return p.fullUntil.Sub(now) > fullFor-time.Second && now.Sub(p.fullSince) > deadlines.Gap+fullFor
 }
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
@@ -110,7 +112,7 @@ func (s *Scheduler) planPart(p *part, onAir []*channel) (excess float64) {
 		}
 		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
 		// After a pause it cannot be told whether they fit, since their publishers have sent them to other gateways too.
-		if kept <= p.peak && s.now.Sub(p.fullSince) < gapAfter || s.now.Sub(s.wokeAt) < gapAfter {
+		if kept <= p.peak && s.now.Sub(p.fullSince) < deadlines.Gap || s.now.Sub(s.wokeAt) < deadlines.Gap {
 			floor = spared
 		}
 		p.share, p.fullUntil = max(min(p.share, plannedShare)*(1-shareFall*step), floor/p.peak), s.now.Add(fullFor)

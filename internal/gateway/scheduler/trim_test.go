@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
@@ -67,7 +68,7 @@ func TestAFleetThatBarelyFitsTheLowestRenditionsLosesNoSegmentAndCatchesUp(t *te
 		}
 		all := w.offer(220, 30*time.Second, w.stream)
 		later := w.offer(220, 20*time.Second, w.stream)
-		w.offer(220, segmentTime+gapAfter, w.stream)
+		w.offer(220, segmentTime+deadlines.Gap, w.stream)
 		require.Less(t, longestWait(all), 3*time.Second)
 		require.Less(t, longestWait(later), 500*time.Millisecond)
 		for _, o := range slices.Concat(all, later) {
@@ -84,7 +85,7 @@ func TestAWithholderThatStatesATinyCapacityIsHedgedInAFullFleet(t *testing.T) {
 		f.capacity, f.answer, f.history = 2, withhold, nil
 	}
 	all := w.offer(120, 40*time.Second, w.stream)
-	w.offer(120, segmentTime+gapAfter, w.stream)
+	w.offer(120, segmentTime+deadlines.Gap, w.stream)
 	require.NotEmpty(t, w.fleet[0].history)
 	for _, o := range all {
 		require.NotEmpty(t, o.Outputs)
@@ -110,7 +111,7 @@ func TestNewcomersAreTrimmedFirstAndThenEachPriority(t *testing.T) {
 		}
 		w.offer(channels, 10*time.Second, submit)
 		all := w.offer(channels, 10*time.Second, submit)
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		var cut, most [3]int
 		for i, o := range all {
 			cut[class(i)], most[class(i)] = cut[class(i)]+o.Cut, most[class(i)]+len(o.Ladder)-1
@@ -246,7 +247,7 @@ func TestAnotherGatewaysLadderIsNoCauseToTrimInASmallFleet(t *testing.T) {
 			w.run(100 * time.Millisecond)
 		}
 	}
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, all...)
 }
 
@@ -289,7 +290,7 @@ func TestChannelsThatEveryGatewayCountsAfterAPauseAreNoCauseToTrim(t *testing.T)
 	}
 	stays := func(channel int, _ ...func(*outcome)) *outcome { return w.stream(3 * channel) }
 	all := w.offer(100, 10*time.Second, stays)
-	w.run(gapAfter)
+	w.run(deadlines.Gap)
 	requireComplete(t, all...)
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // A ledger decides segments that are done in turn, and takes a time over each. One that it reaches too late is a gap.
@@ -25,9 +26,9 @@ func withLedger(w *world) *ledger {
 	w.everyTick = func() {
 		l.queue = slices.DeleteFunc(l.queue, func(o *outcome) bool {
 			switch {
-			case len(o.Outputs) == 0 || o.age(w.clock) >= gapAfter:
+			case len(o.Outputs) == 0 || o.age(w.clock) >= deadlines.Gap:
 				w.lose(o.Segment)
-			case l.each < gapAfter && !w.clock.Before(l.freeAt):
+			case l.each < deadlines.Gap && !w.clock.Before(l.freeAt):
 				w.list(o.Segment)
 				l.freeAt = w.clock.Add(l.each)
 			default:
@@ -131,7 +132,7 @@ func (tr trouble) play(t *testing.T) (onset, rest, after []*outcome) {
 	rest = w.offer(troubledChannels, 2*time.Minute, submit)
 	l.each = 0
 	after = w.offer(troubledChannels, 20*time.Second, submit)
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	return onset, rest, after
 }
 
@@ -141,7 +142,7 @@ func TestLastingTroubleCostsAnAccountNoGapAndHoldsNoChannelBack(t *testing.T) {
 		onset, rest, after := tr.play(t)
 		require.Positive(t, paidGaps(onset), "workers are paid for gaps")
 		require.Zero(t, chargedGaps(onset)+chargedGaps(rest))
-		if tr.each < gapAfter {
+		if tr.each < deadlines.Gap {
 			require.Greater(t, listedWhole(rest), len(rest)/8, "it still lists half of what it can")
 		}
 		require.Equal(t, len(after), listedWhole(after))

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // A worker can tell from its own decode that honest runs may differ, and that no referee will convict it.
@@ -23,7 +25,7 @@ func TestChannelOnWhichCheatsRiskNothingIsCheckedInFullForAWhile(t *testing.T) {
 			w.offer(2, segmentTime, w.stream)
 			return w.channelOf("channel0").checkUntil.After(w.clock)
 		})
-		w.run(gapAfter)
+		w.run(deadlines.Gap)
 		requireComplete(t, w.load(2, 3*time.Minute)...)
 		require.False(t, cheat.Banned)
 		require.Zero(t, cheat.failures)

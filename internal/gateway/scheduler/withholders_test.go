@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // See journal/bugs/scheduling/two-withholders-strand-a-job.md.
@@ -23,7 +25,7 @@ func TestAJobThatTwoWorkersWithholdGoesToAThirdThoughHedgesAreSpent(t *testing.T
 		}
 	})
 	w.everyTick = func() { w.hedges = min(w.hedges, 0) }
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	require.NotNil(t, second)
 	require.Len(t, o.Outputs, len(o.Ladder))
 }

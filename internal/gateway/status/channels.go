@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -23,7 +24,7 @@ import (
 const (
 	maxRecent = 30
 	// A channel stays live for a minute after its last segment, and is known here for all of that.
-	knownFor = playlist.Silence + playlist.Deadline
+	knownFor = playlist.Silence + deadlines.Gap
 	// An incident takes about 800 bytes, so all of them take 16 MB.
 	perChannel, inAll, keptFor = 64, 20_000, 24 * time.Hour
 	maxRuns                    = 16

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 const (
@@ -134,7 +134,7 @@ func (c *Channels) stallMs(name string, segments []vitals.Segment, paused longPa
 	}
 	// The segments of a channel that was lately refused here are late through no fault of its uplink.
 	if most < leastStall.Milliseconds() || slices.ContainsFunc(c.Troubles.Of(name), func(t ingest.Trouble) bool {
-		return time.Since(t.At) < stallSpan+playlist.Deadline && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
+		return time.Since(t.At) < stallSpan+deadlines.Gap && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
 	}) {
 		return 0
 	}

@@ -10,13 +10,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A body that takes longer than this to arrive is a gap anyway.
-const pushBodyTimeout = 10 * time.Second
+const pushBodyTimeout = deadlines.Answer
 
 type server struct {
 	*ingest.Server

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -165,7 +166,7 @@ func (c *channel) backdate(firstTry *file, serial uint64) {
 		age := time.Since(firstTry.arrival.at)
 		uploads, err := c.claim(playlist.UploadClaim{FirstTry: &playlist.FirstTry{Serial: serial, Hash: firstTry.described.Hash, Age: age}})
 		applied := err == nil && slices.ContainsFunc(uploads.Records, func(r playlist.UploadRecord) bool { return r.Serial == serial })
-		if applied || c.server.Awake().Sub(firstTry.readAt) > playlist.Deadline {
+		if applied || c.server.Awake().Sub(firstTry.readAt) > deadlines.Gap {
 			return
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -21,7 +22,7 @@ import (
 
 const (
 	// recordEvery is how often the record of an upload that is on its way is read, for up to recordFor.
-	recordEvery, recordFor = 200 * time.Millisecond, 2 * playlist.Deadline
+	recordEvery, recordFor = 200 * time.Millisecond, 2 * deadlines.Gap
 )
 
 var (

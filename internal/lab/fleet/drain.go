@@ -3,14 +3,14 @@ package fleet
 import (
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker"
 )
 
 // drainDelay puts a result just past its segment's deadline, where it is still earned.
-const drainDelay = playlist.Deadline + 200*time.Millisecond
+const drainDelay = deadlines.Gap + 200*time.Millisecond
 
 // drains reports whether a cheat that owns accounts holds a job's result back. All of its workers choose the same
 // segments, so that no hedge lists them. The other segments earn the accounts a history of charges.

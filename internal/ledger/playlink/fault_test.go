@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
@@ -34,7 +35,7 @@ func TestAPausedGatewayDecidesLate(t *testing.T) {
 		require.ErrorIs(t, err, ErrUnavailable, "a gateway that is cut off shows no playlist")
 
 		require.Equal(t, "0g", b.playlist(new(proof.Position(0))))
-		time.Sleep(time.Until(ingested.Add(playlist.Deadline)))
+		time.Sleep(time.Until(ingested.Add(deadlines.Gap)))
 		a.freeze(false, c.hosts...)
 		c.until("the gateway is back", a.Ready)
 		require.False(t, a.list(source("c", 1, 0), ingested))
@@ -99,7 +100,7 @@ func TestTimeCountsAcrossAnElection(t *testing.T) {
 		a.open(source("c", 1, 0), ingested)
 		a.stop()
 		leader.kill()
-		time.Sleep(time.Until(ingested.Add(playlist.Deadline)))
+		time.Sleep(time.Until(ingested.Add(deadlines.Gap)))
 		require.False(t, b.list(source("c", 1, 0), time.Now()))
 	})
 }

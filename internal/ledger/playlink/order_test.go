@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -110,13 +111,13 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 		}
 		time.Sleep(time.Until(ingested.Add(time.Second)))
 		b.open(source("c", 1, 2), time.Now())
-		time.Sleep(time.Until(ingested.Add(playlist.Deadline - 100*time.Millisecond)))
+		time.Sleep(time.Until(ingested.Add(deadlines.Gap - 100*time.Millisecond)))
 		require.True(t, a.list(source("c", 1, 0), ingested))
-		time.Sleep(time.Until(ingested.Add(playlist.Deadline)))
+		time.Sleep(time.Until(ingested.Add(deadlines.Gap)))
 		require.False(t, b.list(source("c", 1, 2), time.Now()), "a resend does not start the time again")
 		require.Equal(t, "0 1g 2g", b.playlist(new(proof.Position(2))), "the group needs no gateway to declare a gap")
 
-		decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline))
+		decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-deadlines.Gap))
 		require.NoError(t, err)
 		require.True(t, decided.Entry.Gap())
 		require.EqualValues(t, 1900, decided.Entry.DurationMs)

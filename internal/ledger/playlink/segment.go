@@ -10,6 +10,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -22,7 +23,7 @@ const (
 	openAfter = 300 * time.Millisecond
 	// A segment is opened at once if it ended before its nominal end, since its lease would make its gap
 	// too late, or more than lateLimit after, since its lease will soon make one.
-	lateLimit = playlist.Deadline / 2
+	lateLimit = deadlines.Gap / 2
 	// earlyLimit is how long before its nominal end a segment in real time may end.
 	earlyLimit = 100 * time.Millisecond
 )
@@ -139,7 +140,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
 		if cl.asked.IsZero() {
-			cl.alone = result.DueIn > playlist.Deadline+earlyLimit
+			cl.alone = result.DueIn > deadlines.Gap+earlyLimit
 		} else {
 			cl.alone = cl.held()
 		}

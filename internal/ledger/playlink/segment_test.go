@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
@@ -25,7 +26,7 @@ func TestALeaseMakesItsGapThoughItsGatewayDies(t *testing.T) {
 		a.lease(source("c", 1, 1), nominalEnd)
 		a.stop()
 		require.Equal(t, "0 /1g", b.playlist(new(proof.Position(1))))
-		require.Greater(t, time.Since(nominalEnd), playlist.Deadline-time.Second)
+		require.Greater(t, time.Since(nominalEnd), deadlines.Gap-time.Second)
 	})
 }
 
@@ -196,17 +197,17 @@ func TestAReadAtTheDeadlineShowsTheGap(t *testing.T) {
 		a.start("c", 1)
 		for p := range proof.Position(8) {
 			// Deadlines fall between the group's ticks.
-			ended := time.Now().Add(200*time.Millisecond + time.Duration(p)*13*time.Millisecond - playlist.Deadline)
+			ended := time.Now().Add(200*time.Millisecond + time.Duration(p)*13*time.Millisecond - deadlines.Gap)
 			if p%2 == 0 {
 				a.open(source("c", 1, p), ended)
 			} else {
 				a.lease(source("c", 1, p), ended)
 			}
-			time.Sleep(time.Until(ended.Add(playlist.Deadline - 10*time.Millisecond)))
+			time.Sleep(time.Until(ended.Add(deadlines.Gap - 10*time.Millisecond)))
 			view, err := b.Read(b.ctx(), "c", nil)
 			require.NoError(t, err)
 			require.Equal(t, p, view.Next(), "the gap is early")
-			time.Sleep(time.Until(ended.Add(playlist.Deadline)))
+			time.Sleep(time.Until(ended.Add(deadlines.Gap)))
 			view, err = b.Read(b.ctx(), "c", nil)
 			require.NoError(t, err)
 			require.Equal(t, p+1, view.Next())
@@ -235,6 +236,6 @@ func TestAClaimLearnsThatAnOrderHasMadeItsPositionAGap(t *testing.T) {
 		require.False(t, lostAfterRecheck(), "the order was for an earlier broadcast")
 		c.until("the order is applied", func() bool { return c.leader("c").run.Load().server.Bar("c", playlist.Bar{Ends: 1, Suspended: true}) })
 		require.True(t, lostAfterRecheck())
-		require.Less(t, time.Since(began), playlist.Deadline)
+		require.Less(t, time.Since(began), deadlines.Gap)
 	})
 }

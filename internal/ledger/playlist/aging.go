@@ -3,6 +3,8 @@ package playlist
 import (
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 
 // deadlineAt returns the deadline of a segment that ends left after a moment that was ageMs ago.
 func deadlineAt(now Time, left time.Duration, ageMs int64) Time {
-	limit := (left + Deadline).Milliseconds()
+	limit := (left + deadlines.Gap).Milliseconds()
 	return now + Time(limit-min(max(ageMs, 0), limit))
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -153,7 +154,7 @@ func (ch *channel) begin(now Time, cmd *start) {
 // lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.
 func (ch *channel) lastShouldHaveEnded(now Time) bool {
 	s := ch.slot(ch.next() - 1)
-	return s != nil && s.expires() < now.Add(Deadline)
+	return s != nil && s.expires() < now.Add(deadlines.Gap)
 }
 
 // dropArriving frees the position of the newest broadcast's segment that has yet to end, unless viewers have seen parts of it.
@@ -181,7 +182,7 @@ func (ch *channel) end(now Time, cmd *pb.End) Result {
 		had := len(ch.pending)
 		ch.reach(min(next, ch.shown.next()+MaxAhead) - 1)
 		if len(ch.pending) > had {
-			ch.pending[len(ch.pending)-1].deadline = now.Add(Deadline)
+			ch.pending[len(ch.pending)-1].deadline = now.Add(deadlines.Gap)
 		}
 	}
 	for i := range ch.pending {

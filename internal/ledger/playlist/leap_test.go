@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -134,7 +135,7 @@ func TestAListingFromJustBeforeALongOutageIsCountedOnlyIfItCouldBeSeen(t *testin
 		l.commit(&pb.Batch{Hour: 7, Commands: []*pb.Command{l.openOf("news", 1, 1, "first", 1, 0), second, second}})
 		require.EqualValues(t, 1, l.machine.View("news").Next(), "it waits behind the first")
 		if test.shownBefore {
-			l.wait(Deadline.Milliseconds())
+			l.wait(deadlines.Gap.Milliseconds())
 		}
 		l.restart(t)
 		l.elect(int64(test.next)*2000, 0)

@@ -16,7 +16,7 @@ const fenceGrace = time.Second
 type lease struct {
 	header    proof.Hash // zero without a lease
 	broadcast uint64
-	// expires is Deadline after the segment's nominal end, or never once that has passed.
+	// expires is deadlines.Gap after the segment's nominal end, or never once that has passed.
 	expires Time
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -147,7 +148,7 @@ func TestABroadcastThatBeganWithoutAWebhookIsAnnouncedOnceAGatewayHasOne(t *test
 	l.apply(newStart("over", "nonce"), newEnd("over", 1, 0), newStart("news", "nonce"))
 	l.list("news", 30_000)
 	l.apply(announce, announce, l.openOf("news", 1, 1, "lost", 1, 0))
-	l.wait(Deadline.Milliseconds())
+	l.wait(deadlines.Gap.Milliseconds())
 	l.apply(announce, newEnd("news", 1, 2), announce)
 	require.Len(t, l.twin(t).deliver(gapQueue), 1)
 	var turns []Turn

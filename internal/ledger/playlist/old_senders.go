@@ -3,6 +3,8 @@ package playlist
 import (
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // This file is how logs of version 5 admitted a Start, when the group told uploaders apart. It is frozen.
@@ -71,7 +73,7 @@ func (ch *channel) admitV5(now Time, cmd *oldStart) oldResult {
 	case goesOn && own, unread > UnreadLimit && w >= wrapAdjoins: // It replaces only itself, however long it has lain unread.
 	case cmd.Sender.Gone && recent:
 		return oldResult{Refusal: ErrFenced}
-	case unread >= Deadline, unread > UnreadLimit && recent:
+	case unread >= deadlines.Gap, unread > UnreadLimit && recent:
 		return oldResult{Refusal: ErrStale}
 	case contested && (wasReplaced || s.since > since.Add(sameMoment)):
 		if u != nil {

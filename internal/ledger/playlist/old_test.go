@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -92,7 +93,7 @@ func replay(t *testing.T, path string) {
 		upgraded := &leader{machine: restored, epoch: restored.epoch}
 		upgraded.elect(0, 0)
 		twin := upgraded.twin(t)
-		require.Equal(t, upgraded.wait(Deadline.Milliseconds()), twin.wait(Deadline.Milliseconds()), transcript)
+		require.Equal(t, upgraded.wait(deadlines.Gap.Milliseconds()), twin.wait(deadlines.Gap.Milliseconds()), transcript)
 		require.Equal(t, upgraded.machine.Snapshot(), twin.machine.Snapshot(), transcript)
 	}
 	require.NotNil(t, replayed)

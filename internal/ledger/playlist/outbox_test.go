@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -63,7 +64,7 @@ func TestEveryGapIsAnnouncedOnceWhoeverDecidedIt(t *testing.T) {
 		l.apply(start, command("gap", 0), command("lease", 1), command("abort", 1), command("note", 2), command("open", 4))
 		l.restart(t)
 		l.elect(12_000, 1)
-		l.wait(Deadline.Milliseconds())
+		l.wait(deadlines.Gap.Milliseconds())
 		l.apply(listed, newSkip(channel, 1, 6))
 	}
 	var gaps []string

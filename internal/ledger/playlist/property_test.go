@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -167,7 +168,7 @@ func (m *model) lease(t *rapid.T, h *history) {
 	case r.Behind == 0:
 		require.Equal(t, h.broadcast.Number, cmd.Broadcast, "a fenced broadcast leases nothing")
 		h.goAhead(t, cmd, r)
-		expires := m.machine.Now().Add(Deadline) + Time(cmd.DurationMs) - Time(cmd.AgeMs)
+		expires := m.machine.Now().Add(deadlines.Gap) + Time(cmd.DurationMs) - Time(cmd.AgeMs)
 		if l := h.leases[p]; l != nil && l.header == cmd.Source {
 			l.expires = min(l.expires, expires)
 		} else if _, opened := h.sources[p]; !opened {
@@ -214,7 +215,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 				require.Equal(t, h.broadcast.Number, broadcast, "a fenced broadcast opens only what it leased")
 			}
 			delete(h.leases, p)
-			h.sources[p], h.ingested[p], h.deadline[p] = cmd.Source, m.real-age, m.machine.Now().Add(Deadline)
+			h.sources[p], h.ingested[p], h.deadline[p] = cmd.Source, m.real-age, m.machine.Now().Add(deadlines.Gap)
 		}
 		if first, ok := h.sources[p]; ok {
 			require.Equal(t, first, cmd.Source, "one source for each position")
@@ -222,7 +223,7 @@ func (m *model) segment(t *rapid.T, h *history) {
 	}
 	if r.Entry != nil {
 		if !wasDecided && !r.Entry.Gap() {
-			require.Less(t, max(age, m.real-h.ingested[p]), Deadline.Milliseconds(), "nothing is listed late")
+			require.Less(t, max(age, m.real-h.ingested[p]), deadlines.Gap.Milliseconds(), "nothing is listed late")
 			require.LessOrEqual(t, r.Entry.Until, Time(sent.GetDecide().Until))
 			require.Equal(t, cmd.DurationMs, r.Entry.DurationMs)
 			for gateway := range h.workers[p] {

@@ -2,6 +2,8 @@ package playlist
 
 import (
 	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // This file decides who may take a channel. The order in which gateways read their senders says nothing, since any of them may have been paused.
@@ -59,7 +61,7 @@ func (ch *channel) admit(now Time, cmd *start) Refusal {
 	switch {
 	case cmd.Sender.Gone && recent:
 		return ErrFenced
-	case unread >= Deadline, unread > UnreadLimit && recent:
+	case unread >= deadlines.Gap, unread > UnreadLimit && recent:
 		return ErrStale
 	case contested && (cmd.Sender.Follows != 0 || s.since > since.Add(sameMoment)):
 		return ErrFenced

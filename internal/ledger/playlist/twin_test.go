@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -83,7 +84,7 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "claim":
 		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew"), nil}
 		if rapid.Bool().Draw(t, "first try") {
-			claim.FirstTry = &FirstTry{part.Serial, part.File.Hash, Deadline / 2}
+			claim.FirstTry = &FirstTry{part.Serial, part.File.Hash, deadlines.Gap / 2}
 		}
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
 	case "end":

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -13,7 +14,7 @@ import (
 func (c UploadClaim) Proto() *pb.UploadClaim {
 	claim := &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew}
 	if try := c.FirstTry; try != nil {
-		claim.FirstTry = &pb.FirstTry{Serial: try.Serial, Hash: try.Hash, AgeMs: uint32(min(try.Age, Deadline).Milliseconds())}
+		claim.FirstTry = &pb.FirstTry{Serial: try.Serial, Hash: try.Hash, AgeMs: uint32(min(try.Age, deadlines.Gap).Milliseconds())}
 	}
 	return claim
 }
