@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
@@ -14,11 +13,7 @@ func TestABanHoldsThoughOnlyWorkersLinkItsRefereeToTheLedger(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("cuts need root")
 	}
-	const symptom = "a cheat was still free 10 s after its finding"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	_, output, _ := play(t, mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola"), "verdict-stranded")
-	require.NotRegexp(t, `P7 \w+_referee_away`, output, symptom)
+	require.NotRegexp(t, `P7 \w+_referee_away`, output, "a cheat was still free 10 s after its finding")
 	require.NotContains(t, output, "BROKEN P7")
 }

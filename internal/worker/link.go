@@ -105,6 +105,8 @@ func (l *link) read() error {
 			err = l.readOrRecalled(frame)
 		case work.KindRepay:
 			err = l.repaid(frame)
+		case work.KindBanNotice:
+			err = l.passNotice(frame)
 		case work.KindPing:
 			l.pinged(frame)
 		default:

@@ -65,6 +65,8 @@ type Fleet struct {
 	filings singleflight.Group
 	// unfiled has a *work.Verdict for each claim whose outcome the registry does not show yet.
 	unfiled sync.Map
+	// dismissed has each work.Verdict whose filing made no ban, so that a worker who kept its notice cannot use that twice.
+	dismissed sync.Map
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler
@@ -118,6 +120,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	defer books.Wait()
 	books.Go(func() { f.Payer.Run(ctx) })
 	books.Go(func() { f.keepDocket(ctx) })
+	books.Go(func() { f.sendNotices(ctx) })
 	books.Go(func() {
 		pace.Repeat(ctx, time.Duration(f.config.Rules.GetRoundMs())*time.Millisecond, func() {
 			if err := f.Report(ctx, f.beginReport); err != nil && ctx.Err() == nil {

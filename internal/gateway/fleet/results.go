@@ -62,6 +62,8 @@ func (l *link) receive(ctx context.Context) error {
 		if err = frame.Decode(&m); err == nil {
 			err = l.takeVerdict(ctx, &m)
 		}
+	case work.KindBanNotice:
+		err = l.receiveNotice(ctx, frame)
 	default:
 		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
 	}

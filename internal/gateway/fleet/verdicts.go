@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,17 +39,35 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 
 // TakeVerdict takes one that another gateway cannot file.
 func (f *Fleet) TakeVerdict(ctx context.Context, verdict *work.Verdict) {
-	if _, held := f.unfiled.Load(verdict.Claim); !held {
+	if f.isNews(verdict) {
 		f.holdVerdict(ctx, verdict, nil)
 	}
 }
 
-// UnfiledVerdicts returns those whose outcome the registry does not show yet.
-func (f *Fleet) UnfiledVerdicts() (verdicts []*work.Verdict) {
+func (f *Fleet) isNews(verdict *work.Verdict) bool {
+	_, held := f.unfiled.Load(verdict.Claim)
+	_, dismissed := f.dismissed.Load(*verdict)
+	return !held && !dismissed && !f.convicted(verdict.Claim.Worker)
+}
+
+func (f *Fleet) convicted(worker proof.Key) bool {
+	return f.config.Registry.Worker(worker).GetStanding() == v1.Worker_STANDING_BANNED
+}
+
+// UnfiledVerdicts returns verdicts whose outcome the registry does not show yet: one against each cheat, up to a limit.
+// It picks them at random, so each has its turn.
+func (f *Fleet) UnfiledVerdicts(limit int) (picked []*work.Verdict) {
+	var verdicts []*work.Verdict
 	for _, verdict := range f.unfiled.Range {
 		verdicts = append(verdicts, verdict.(*work.Verdict))
 	}
-	return verdicts
+	covered := map[proof.Key]bool{}
+	for _, i := range rand.Perm(len(verdicts)) {
+		if cheat := verdicts[i].Claim.Worker; !covered[cheat] && len(picked) < limit {
+			picked, covered[cheat] = append(picked, verdicts[i]), true
+		}
+	}
+	return picked
 }
 
 // holdVerdict bans a cheat here at once, and keeps that ban until the registry has taken its place.
@@ -63,6 +82,9 @@ func (f *Fleet) holdVerdict(ctx context.Context, verdict *work.Verdict, output [
 			turn = filingTurn(cheat, f.config.Name, f.config.Registry.Gateways())
 		}
 		f.awaitConviction(ctx, verdict, turn)
+		if !f.convicted(cheat) {
+			f.dismissed.Store(*verdict, nil)
+		}
 		f.unfiled.Delete(verdict.Claim)
 		f.countVerdict(cheat, -1)
 		// The referee gives the ledger the rest of the evidence.
@@ -100,7 +122,7 @@ func (f *Fleet) awaitConviction(ctx context.Context, verdict *work.Verdict, turn
 
 // awaitTurn reports whether so many reads have passed with no ban of the cheat.
 func (f *Fleet) awaitTurn(ctx context.Context, cheat proof.Key, reads int) bool {
-	for ; f.config.Registry.Worker(cheat).GetStanding() != v1.Worker_STANDING_BANNED; reads-- {
+	for ; !f.convicted(cheat); reads-- {
 		if reads == 0 {
 			return true
 		}

@@ -31,6 +31,8 @@ type court struct {
 	latency   time.Duration
 	downUntil time.Time
 	refusal   error
+	// revoked names a gateway.
+	revoked string
 
 	calls  atomic.Int64
 	banned atomic.Bool
@@ -47,7 +49,7 @@ func (c *court) Sync(ctx context.Context, _ *v1.SyncRequest) (*v1.SyncResponse, 
 	if c.banned.Load() {
 		return &v1.SyncResponse{Workers: []*v1.Worker{{Key: c.cheat[:], Standing: v1.Worker_STANDING_BANNED}}}, nil
 	}
-	return new(v1.SyncResponse), nil
+	return &v1.SyncResponse{Revoked: []*v1.Holder{{Role: proof.RoleGateway.String(), Name: c.revoked}}}, nil
 }
 
 func (c *court) Convict(ctx context.Context, _ *v1.ConvictRequest) (*v1.Conviction, error) {

@@ -49,8 +49,8 @@ type Config struct {
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool
-	// UnfiledVerdicts returns the referees' verdicts that the ledger may lack.
-	UnfiledVerdicts func() []*work.Verdict
+	// UnfiledVerdicts returns the referees' verdicts that the ledger may lack, against at most so many cheats.
+	UnfiledVerdicts func(cheats int) []*work.Verdict
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
 }

@@ -63,6 +63,8 @@ const (
 	KindRecall
 	// KindRepay pays anew for a late Result whose tickets were made void.
 	KindRepay
+	// KindBanNotice goes both ways.
+	KindBanNotice
 )
 
 // A TaskID names one task on one link. The first task of an Assign also names its attempt.

@@ -10,11 +10,25 @@ That one treats them as a referee's: it bans at once, files in its turn, and pas
 
 In `verdict-passed-on`, two of four cheats were still free 16 s after their findings before, and got 16 jobs too late. With the cure, three runs of three were clean, with no allowance of P7 used.
 
-**What stays.** In the run that found this, the gateway was cut from the other gateways too. Only workers linked the two sides, and that case still waits for the cut to heal.
-`TestABanHoldsThoughOnlyWorkersLinkItsRefereeToTheLedger` is marked with it. Its first scenario had six cheats, and in one run of three no hearing crossed the cut. It now has 15, which begin in turn.
+**Through workers.** In the run that found this, the gateway was cut from the other gateways too. Only workers linked the two sides.
+So after each second in which it has not read the ledger, a gateway also signs its unfiled verdicts, and gives these *notices* to all of its workers. Each passes them to its other gateways, which treat them as a referee's.
 
-| Option | Why not |
+We had rejected this, since no promise can rest on a worker. But one honest worker among all that link the two sides is enough, and the sample already needs more honest workers than that.
+
+| A worker could | What stops it |
 |---|---|
-| Workers carry verdicts | Workers may do anything, so no promise can rest on them. A verdict would also need a signature of its own, since a referee's public receipt for a spot check looks the same |
+| Make a verdict from a referee's public receipt, on a source where honest runs differ | The notice needs a gateway's signature, and a revoked gateway's is ignored. A referee's signature would do too, but referees of the last release make none |
+| Send forgeries to use up the gateway's CPU | The first ends its link. An honest worker verifies before it passes one on, so a stolen gateway key cannot end its links |
+| Repeat a true notice | One that is held, or whose cheat is banned, costs a look-up and no verification. The link's limit on messages applies |
+| Keep a notice until the conviction is overturned | A gateway remembers each verdict that the ledger refused. So it can bench the pardoned worker once for each notice and run of a gateway, for at most 2 s |
+| Bring back the storm of convictions | Notices are filed in the same turns as any verdict. Workers keep none and repeat none, and a gateway sends each worker at most 32 a second |
+
+In `verdict-stranded`, 15 cheats begin in turn, so that some hearing crosses the cut. Before, a cheat was free until the cut healed. Now three runs of three use no allowance of P7.
+
+**What stays.** If nothing honest links the referee's side to the rest, no message can carry the finding, and the cheat gets work until the cut heals. If its dispute reached the ledger, all of that work is checked.
+Workers of the last release carry no notices.
+
+| Option for that case | Why not |
+|---|---|
 | Gateways stop giving work while they hear no referee | An absence of referees would stop every channel |
-| A referee hears a dispute only once the ledger has it, and gateways give its parties no work while that referee is silent | It would keep the promise, so a cure exists. But a cheat whose dispute never reaches the ledger is then free for as long as now, and an honest rival loses work whenever a referee dies. Not built |
+| A referee hears a dispute only once the ledger has noted the hearing, and gateways give its parties no work while that referee is silent | It keeps the promise's words by making fewer findings: a cheat whose dispute cannot reach the ledger is as free as now. It would also undo the bans that now pass through gateways and workers, put a commit before each hearing, and bench honest rivals whenever a referee dies. Not built |

@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A referee's only gateway may reach nothing but workers. So a gateway that cannot read the ledger gives its unfiled
+// verdicts to all of its workers, and one honest worker that reaches another gateway is enough for a ban.
+
+const (
+	// Notices go out after each noticeEvery in which the ledger was not read.
+	noticeEvery = time.Second
+	// maxNotices is how many one worker is given at a time.
+	maxNotices = 32
+)
+
+// sendNotices runs until ctx ends.
+func (f *Fleet) sendNotices(ctx context.Context) {
+	for ctx.Err() == nil {
+		wait, cancel := context.WithTimeout(ctx, noticeEvery)
+		read := f.config.Registry.AwaitRead(wait)
+		cancel()
+		if read {
+			continue
+		}
+		for _, verdict := range f.UnfiledVerdicts(maxNotices) {
+			f.sendNotice(verdict)
+		}
+	}
+}
+
+func (f *Fleet) sendNotice(verdict *work.Verdict) {
+	notice := &work.BanNotice{Verdict: *verdict, Gateway: *f.config.Incarnation.Certificate}
+	f.config.Incarnation.Sign(f.config.Network, notice)
+	f.post(func() {
+		for _, l := range f.links {
+			if l.makesParts { // The protocol that has no parts has no notices.
+				l.Queue(scheduler.Send{Kind: work.KindBanNotice, Head: notice})
+			}
+		}
+	})
+}
+
+// receiveNotice verifies only what is news. So each verification either adds a true verdict or ends the link.
+func (l *link) receiveNotice(ctx context.Context, frame transport.Frame) error {
+	f, notice := l.fleet, new(work.BanNotice)
+	if err := frame.Decode(notice); err != nil {
+		return err
+	}
+	if !f.isNews(&notice.Verdict) || f.config.Registry.Revoked(proof.RoleGateway, notice.Gateway.Name) {
+		return nil
+	}
+	if !notice.Authentic(f.config.Network) {
+		return errors.New("no gateway has signed its notice of a ban")
+	}
+	f.TakeVerdict(ctx, &notice.Verdict)
+	return nil
+}
