@@ -185,6 +185,7 @@ func (h *Host) play(ctx context.Context) error {
 	load.Go(func() error { faultErr = h.injectFaults(loading); return nil })
 	load.Go(func() error { return h.squeeze(loading) })
 	load.Go(func() error { return h.hogCores(loading) })
+	load.Go(func() error { return h.meterWorkerCores(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
 		load.Go(func() error { h.meterStages(loading, n); return nil })

@@ -29,8 +29,8 @@ const (
 // Cores are the workers'.
 type Cores struct {
 	Count int
-	// Launcher goes before a command that is to run on them. It is empty if they are the whole machine.
-	Launcher []string
+	// Names has their numbers, and Launcher goes before a command that is to run on them. Both are empty if they are the whole machine.
+	Names, Launcher []string
 }
 
 // Measure times ffmpeg alone on a clip. Whole segments are made on cores that are mostly idle, which gives the floor.
@@ -49,7 +49,7 @@ func Measure(ctx context.Context, cores Cores, name scenario.Clip, clip *footage
 	return r, err
 }
 
-// Continuous returns the CPU that one continuous ladder takes for a second of a clip. It runs one on every core,
+// Continuous returns the CPU that one continuous ladder takes for a second of a clip, as fast as it can go. It runs one on every core,
 // since cores that share a cache or a socket slow each other.
 func Continuous(ctx context.Context, cores Cores, name scenario.Clip, clip *footage.Clip) (time.Duration, error) {
 	loop, segments := footage.Stream{Clip: clip}.Loop()
@@ -57,16 +57,21 @@ func Continuous(ctx context.Context, cores Cores, name scenario.Clip, clip *foot
 	return cpu / (time.Duration(segments) * scenario.VideoPeriod / time.Second), err
 }
 
-// each returns the median time, and the median CPU time, of several runs.
-func (c Cores) each(
-	ctx context.Context, name scenario.Clip, runs, atOnce int, profiles []proof.Profile, input func(i int) []byte,
-) (wall, cpu time.Duration, err error) {
+func plainArgs(name scenario.Clip, profiles []proof.Profile) []string {
 	_, _, fps := name.Picture()
 	args := strings.Fields(referenceInput)
 	for _, p := range profiles {
 		step := int(p.FrameStep(uint32(1000 * fps)))
 		args = append(args, strings.Fields(fmt.Sprintf(referenceOutput, p.Height, p.Kbps, 2*p.Kbps, fps*int(scenario.VideoPeriod.Seconds())/step, step))...)
 	}
+	return args
+}
+
+// each returns the median time, and the median CPU time, of several runs.
+func (c Cores) each(
+	ctx context.Context, name scenario.Clip, runs, atOnce int, profiles []proof.Profile, input func(i int) []byte,
+) (wall, cpu time.Duration, err error) {
+	args := plainArgs(name, profiles)
 	walls, cpus := make([]time.Duration, runs), make([]time.Duration, runs)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)

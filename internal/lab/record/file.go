@@ -39,6 +39,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Stage](), reflect.TypeFor[LedgerCount](), reflect.TypeFor[LinkStall](),
 	reflect.TypeFor[Intrusion](),
 	reflect.TypeFor[Recorded](),
+	reflect.TypeFor[UnusedCores](),
 }
 
 func kindOf(e Event) byte {

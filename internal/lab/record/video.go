@@ -97,7 +97,8 @@ type Reference struct {
 	// Top and Ladder are the median times to make the top rendition, or all, of one whole segment in a new process.
 	Top, Ladder, LadderCPU time.Duration
 	// ContinuousCPU is for each second of video, in one long process that makes the whole ladder.
-	ContinuousCPU time.Duration
+	// RealTimeCPU is the same for one that is fed in real time, or 0 if that was not measured.
+	ContinuousCPU, RealTimeCPU time.Duration
 	// Cores is how many the workers have.
 	Cores uint32
 }
@@ -105,6 +106,15 @@ type Reference struct {
 // Fields implements canon.Value.
 func (e *Reference) Fields(c *canon.Codec) {
 	c.String(&e.Clip)
-	times(c, &e.Top, &e.Ladder, &e.LadderCPU, &e.ContinuousCPU)
+	times(c, &e.Top, &e.Ladder, &e.LadderCPU, &e.ContinuousCPU, &e.RealTimeCPU)
 	canon.U32(c, &e.Cores)
 }
+
+// UnusedCores sums the time for which the workers' cores ran nothing of this machine's, from the warm-up's end to the load's.
+type UnusedCores struct {
+	// Stolen is what the host of a virtual machine took.
+	Idle, Stolen time.Duration
+}
+
+// Fields implements canon.Value.
+func (e *UnusedCores) Fields(c *canon.Codec) { times(c, &e.Idle, &e.Stolen) }

@@ -37,6 +37,7 @@ type facts struct {
 	own map[string]*record.Stage
 	// ledgerCounts sums up those of the nodes, by name.
 	ledgerCounts map[string]uint64
+	unusedCores  *record.UnusedCores
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -245,6 +246,8 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.floor = e
 	case *record.Reference:
 		f.references[e.Clip] = e
+	case *record.UnusedCores:
+		f.unusedCores = e
 	case *record.Examination:
 		if e.Remade {
 			f.remade++

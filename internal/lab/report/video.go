@@ -14,9 +14,16 @@ import (
 type Video struct {
 	Groups      map[string]*VideoGroup `json:"groups"`
 	WorkerCores Number                 `json:"worker_cores"`
-	// WholeOverFit is the highest WholeLoad of any window.
-	WholeOverFit Number        `json:"whole_over_fit"`
-	Windows      []VideoWindow `json:"windows"`
+	// IdleCores and StolenCores are those of the workers' that ran nothing, and that the host of a virtual machine took.
+	IdleCores   Number `json:"idle_cores"`
+	StolenCores Number `json:"stolen_cores"`
+	// WholeOverFit is the highest WholeLoad of any window, and WholeOverRealTime the same against ladders that run in real time.
+	WholeOverFit      Number `json:"whole_over_fit"`
+	WholeOverRealTime Number `json:"whole_over_real_time"`
+	// These shares are of what was admitted: the segments that reached a worker, and the channels that had any such.
+	AdmittedChannelsWhole Number        `json:"admitted_channels_whole"`
+	AdmittedSegmentsWhole Number        `json:"admitted_segments_whole"`
+	Windows               []VideoWindow `json:"windows"`
 	// Listed segments, the warm-up's too, and those of them whose outputs the lab made again.
 	Listed int `json:"listed"`
 	Remade int `json:"remade"`
@@ -39,6 +46,7 @@ type VideoGroup struct {
 	LadderMs        Number `json:"ladder_ms"`
 	LadderCPUS      Number `json:"ladder_cpu_s"`
 	ContinuousCores Number `json:"continuous_cores"`
+	RealTimeCores   Number `json:"real_time_cores"`
 }
 
 // A VideoWindow counts the channels on air in one stretch of the run, and those that had no incomplete segment in it.
@@ -55,11 +63,11 @@ func blankVideo(s *scenario.Scenario) *Video {
 	if !s.RealVideo() {
 		return nil
 	}
-	v := &Video{Groups: map[string]*VideoGroup{}, WorkerCores: unknown}
+	v := &Video{Groups: map[string]*VideoGroup{}, WorkerCores: unknown, IdleCores: unknown, StolenCores: unknown}
 	for name, g := range s.Channels {
 		v.Groups[name] = &VideoGroup{
 			Format: g.Format, Protocol: g.Protocol, Channels: g.Count,
-			FloorMs: unknown, LadderMs: unknown, LadderCPUS: unknown, ContinuousCores: unknown,
+			FloorMs: unknown, LadderMs: unknown, LadderCPUS: unknown, ContinuousCores: unknown, RealTimeCores: unknown,
 		}
 	}
 	return v
@@ -91,8 +99,15 @@ func (f *facts) video() *Video {
 		if r := f.references[f.plan.Scenario.Channels[name].Name()]; r != nil {
 			g.FloorMs, g.LadderMs, g.LadderCPUS = ms(r.Top), ms(r.Ladder), ratio(r.LadderCPU, time.Second)
 			g.ContinuousCores, v.WorkerCores = ratio(r.ContinuousCPU, time.Second), Number(r.Cores)
+			if r.RealTimeCPU > 0 {
+				g.RealTimeCores = ratio(r.RealTimeCPU, time.Second)
+			}
 		}
 	}
+	if u := f.unusedCores; u != nil {
+		v.IdleCores, v.StolenCores = ratio(u.Idle, f.plan.Duration), ratio(u.Stolen, f.plan.Duration)
+	}
+	v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole = f.admittedWhole()
 	length := scenario.Seconds(f.plan.WindowS)
 	waits, channels, windows := map[string]histogram{}, map[uint32]*airing{}, make([]map[uint32]*airing, f.plan.Duration/length)
 	for name := range v.Groups {
@@ -127,20 +142,48 @@ func (f *facts) video() *Video {
 	}
 	for i, airings := range windows {
 		w := VideoWindow{FromS: Number(float64(i) * f.plan.WindowS), Channels: len(airings)}
+		var wholeInRealTime Number
 		for channel, a := range airings {
 			// A window whose length is odd holds more of some channels' segments than their share.
 			onAir := min(1, ratio(time.Duration(a.segments)*scenario.VideoPeriod, length))
-			load := onAir / v.Groups[f.plan.Channels[channel].Group].Fit
+			g := v.Groups[f.plan.Channels[channel].Group]
+			load := onAir / g.Fit
 			if w.Load += load; a.incomplete == 0 {
 				w.Whole, w.WholeLoad = w.Whole+1, w.WholeLoad+load
+				wholeInRealTime += onAir * g.RealTimeCores / v.WorkerCores
 			}
 		}
+		v.WholeOverRealTime = max(v.WholeOverRealTime, wholeInRealTime)
 		v.Windows, v.WholeOverFit = append(v.Windows, w), max(v.WholeOverFit, w.WholeLoad)
 	}
 	if v.Remade = f.remade; len(windows) == 0 {
-		v.WholeOverFit = unknown
+		v.WholeOverFit, v.WholeOverRealTime = unknown, unknown
 	}
 	return v
+}
+
+// admittedWhole returns the share of the admitted channels that had no incomplete segment, and the share of the admitted segments that were complete.
+func (f *facts) admittedWhole() (channels, segments Number) {
+	var admitted airing
+	onAir, spoiled := map[uint32]bool{}, map[uint32]bool{}
+	for _, e := range f.segments {
+		if e.Due < 0 {
+			continue
+		}
+		wait, _ := f.waitOf(e)
+		spoiled[e.Channel] = spoiled[e.Channel] || wait == record.Never
+		if e.Placed {
+			admitted.add(wait)
+			onAir[e.Channel] = true
+		}
+	}
+	whole := 0
+	for channel := range onAir {
+		if !spoiled[channel] {
+			whole++
+		}
+	}
+	return ratio(whole, len(onAir)), ratio(admitted.segments-admitted.incomplete, admitted.segments)
 }
 
 func (v *Video) summarize(line func(label, format string, args ...any)) {
@@ -152,6 +195,8 @@ func (v *Video) summarize(line func(label, format string, args ...any)) {
 		line("video", "%s: wait p50 %v ms, p99 %v; over the floor of %v ms %v, %v; %d of %d channels whole, %v fit",
 			name, g.WaitMs.P50, g.WaitMs.P99, g.FloorMs, g.WaitOverFloor.P50, g.WaitOverFloor.P99, g.Whole, g.Channels, g.Fit)
 	}
-	line("capacity", "%v of what fits %v cores as continuous ladders was whole; %d of %d listed segments were made again",
-		v.WholeOverFit, v.WorkerCores, v.Remade, v.Listed)
+	line("capacity", "%v of what fits %v cores as continuous ladders was whole, and %v of what fits in real time; %v cores were idle, and %v stolen",
+		v.WholeOverFit, v.WorkerCores, v.WholeOverRealTime, v.IdleCores, v.StolenCores)
+	line("admitted", "%v of the channels and %v of the segments were whole; %d of %d listed segments were made again",
+		v.AdmittedChannelsWhole, v.AdmittedSegmentsWhole, v.Remade, v.Listed)
 }

@@ -17,7 +17,8 @@ func TestVideoIsHeldAgainstFFmpegAlone(t *testing.T) {
 	resolved, err := scenario.Resolve("../../../scenarios/real-video-steady.yaml", []string{"duration_s=2", "window_s=2", "channels.main.count=5"})
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(s.dir, scenario.FileName), resolved, 0o600))
-	s.Write(&record.Reference{Clip: "720p30-4000k", Top: time.Second, ContinuousCPU: 500 * milli, Cores: 10})
+	s.Write(&record.Reference{Clip: "720p30-4000k", Top: time.Second, ContinuousCPU: 500 * milli, RealTimeCPU: 400 * milli, Cores: 10})
+	s.Write(&record.UnusedCores{Idle: 3 * time.Second, Stolen: time.Second})
 	for channel := range uint32(3) {
 		s.segment(channel, record.Unknown, 100*milli, 400*milli, 100*milli, 100*milli)
 	}
@@ -30,4 +31,7 @@ func TestVideoIsHeldAgainstFFmpegAlone(t *testing.T) {
 	require.Equal(t, "20 0.4 null 0.4", g.Fit.String()+" "+g.WaitOverFloor.P50.String()+" "+g.WaitOverFloor.P99.String()+" "+r.WaitOverFloor.P50.String())
 	require.InDelta(t, 0.25, float64(r.Video.Windows[0].Load), 1e-9)
 	require.InDelta(t, 0.15, float64(r.Video.WholeOverFit), 1e-9)
+	require.InDelta(t, 0.12, float64(r.Video.WholeOverRealTime), 1e-9)
+	require.Equal(t, []Number{1.5, 0.5}, []Number{r.Video.IdleCores, r.Video.StolenCores})
+	require.Equal(t, []Number{0.6, 0.6}, []Number{r.Video.AdmittedChannelsWhole, r.Video.AdmittedSegmentsWhole})
 }
