@@ -42,6 +42,7 @@ type channel struct {
 	recording.Channel
 	view
 	owned bool
+	lease lease
 	// lastListed is when the newest entry was.
 	lastListed playlist.Time
 
@@ -51,7 +52,7 @@ type channel struct {
 	// othersAdvanced is when another recorder last stored something.
 	othersAdvanced time.Time
 
-	// tip is that of the newest recording, as of tipRead, which is zero before the first reading.
+	// tip is that of the newest recording, as of tipRead, which is zero unless it was read from the store or written to it.
 	tip       recording.Tip
 	tipRead   time.Time
 	announced announcedGaps
@@ -60,6 +61,11 @@ type channel struct {
 	nextWrite time.Time
 	// failures counts the writes that have failed in a row.
 	failures int
+
+	repairing  bool
+	nextRepair time.Time
+	// savedTip is the one whose index is on the disk.
+	savedTip recording.Tip
 }
 
 // apply takes the channel's part of a feed, and returns the segments that are new.
@@ -78,7 +84,10 @@ func (c *channel) apply(epoch uint64, feed *v1.ChannelFeed) (added []*segment, e
 	}
 	if stored := recording.CursorFromProto(feed.OthersStored); c.stored.Before(stored) {
 		c.advance(stored)
-		c.othersAdvanced = time.Now()
+		c.othersAdvanced, c.nextRepair = time.Now(), time.Time{}
+		if !c.owned {
+			c.failures = 0 // It has no more turns at the store, by which to see that it works again.
+		}
 	}
 	for _, seg := range segmentsOf(feed, &change, c.next) {
 		c.lastListed = max(c.lastListed, seg.at)
@@ -110,6 +119,16 @@ func (c *channel) insert(seg *segment) bool {
 	return true
 }
 
+// insertCopy queues a segment that has been copied to the spool, in place of one whose bytes were nowhere.
+func (c *channel) insertCopy(seg *segment) {
+	if i, found := c.find(seg.cursor()); found {
+		c.queue[i].release()
+		c.queue[i] = seg
+	} else if !c.insert(seg) {
+		seg.release()
+	}
+}
+
 // advance notes that all before a cursor is in the store.
 func (c *channel) advance(stored recording.Cursor) {
 	if c.stored.Before(stored) {
@@ -121,6 +140,9 @@ func (c *channel) advance(stored recording.Cursor) {
 
 // setTip takes a tip that was the newest at that time, or later.
 func (c *channel) setTip(tip recording.Tip, asOf time.Time) {
+	if tip.After(c.tip.Numbers()) {
+		c.nextRepair = time.Time{}
+	}
 	if c.tip, c.tipRead = tip, asOf; tip.Head != nil {
 		c.advance(tip.Next)
 	}
@@ -171,6 +193,10 @@ func (c *channel) shouldWrite() bool {
 	return first.place != atGateways && time.Now().After(first.overdue) && !othersWillStore
 }
 
+func (c *channel) shouldRepair() bool {
+	return c.lease.duty != v1.ChannelFeed_DUTY_NONE && !c.repairing && time.Now().After(c.nextRepair)
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a
@@ -180,7 +206,7 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
-	if len(c.queue) > 0 || c.clock < c.lastListed.Add(2*grace) {
+	if len(c.queue) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}
 	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)

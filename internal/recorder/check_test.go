@@ -25,6 +25,20 @@ func refOf(name string, number uint32) recording.Ref {
 
 // read checks a recording's signature, its pages, and the bytes of every blob.
 func (w *world) read(reader recording.Reader, ref recording.Ref) recorded {
+	r := w.readIndex(reader, ref)
+	w.checkBlobs(reader, r, func(recording.Blob) bool { return true })
+	return r
+}
+
+// readUnstored checks all that a viewer can have of channel "a" while the store is down: the index, and the blobs that wait for the store.
+func (w *world) readUnstored(owner *node) []recording.Entry {
+	r := w.readIndex(owner, refOf("a", 1))
+	require.True(w.t, owner.MayShow(r.Head))
+	w.checkBlobs(owner, r, func(b recording.Blob) bool { return b.Pack == 0 })
+	return r.entries
+}
+
+func (w *world) readIndex(reader recording.Reader, ref recording.Ref) recorded {
 	t, ctx := w.t, context.Background()
 	head, err := reader.Head(ctx, ref)
 	require.NoError(t, err)
@@ -38,9 +52,14 @@ func (w *world) read(reader recording.Reader, ref recording.Ref) recorded {
 		require.EqualValues(t, len(r.entries)*segmentMs, head.Pages[i].StartMs)
 		r.entries = append(r.entries, entries...)
 	}
+	return r
+}
+
+func (w *world) checkBlobs(reader recording.Reader, r recorded, wanted func(recording.Blob) bool) {
+	t := w.t
 	check := func(b recording.Blob, exists bool) {
-		if exists {
-			body, err := reader.Open(ctx, ref, b)
+		if exists && wanted(b) {
+			body, err := reader.Open(context.Background(), r.Ref, b)
 			require.NoError(t, err)
 			defer body.Close()
 			data, err := io.ReadAll(body)
@@ -54,7 +73,6 @@ func (w *world) read(reader recording.Reader, ref recording.Ref) recorded {
 			check(e.Rendition(rung.Name))
 		}
 	}
-	return r
 }
 
 // recordings reads a channel's from the store alone, oldest first.

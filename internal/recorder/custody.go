@@ -39,12 +39,24 @@ func (r *Recorder) takeCustody(seg *segment) {
 	})
 }
 
-// fetchAgain begins a new custody of a segment that the spool has lost. Gateways may still have it, if the ledger has been down.
+// readFromSpool returns a segment's blobs. If its file is gone, it also has them fetched again.
+func (r *Recorder) readFromSpool(seg *segment) (map[proof.Hash][]byte, error) {
+	_, blobs, err := readSpooled(spoolPath(r.Spool, &seg.listed), true)
+	if isGone(err) {
+		r.fetchAgain(seg, err)
+	}
+	return blobs, err
+}
+
+// fetchAgain begins a new custody of a segment that the spool has lost. If no gateway has it any more, repair copies it from another recorder.
 func (r *Recorder) fetchAgain(old *segment, cause error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.channels[old.channel]
-	if i, queued := c.find(old.cursor()); queued && r.life.Err() == nil {
+	if c == nil || r.life.Err() != nil {
+		return
+	}
+	if i, queued := c.find(old.cursor()); queued && c.queue[i] == old {
 		slog.Warn("a segment in the spool cannot be read", "channel", old.channel.Name, "position", old.entry.Position, "error", cause)
 		old.release()
 		c.queue[i] = &segment{listed: old.listed, since: old.since, overdue: time.Now().Add(overdueAfter)}
@@ -129,15 +141,21 @@ func (r *Recorder) expired(seg *segment) bool {
 // spool moves a segment from memory to the disk, and reports whether it did so before its custody ended. A recorder that stops tries once.
 func (r *Recorder) spool(held context.Context, seg *segment) bool {
 	for again := !released(held); again; again = pace.Sleep(held, packInterval) {
-		err := writeSpooled(r.Spool, &seg.listed, seg.blobs)
-		if err == nil {
+		if r.writeToSpool(&seg.listed, seg.blobs) == nil {
 			r.move(seg, onDisk, nil)
-			spooledTotal.Add(float64(seg.bytes()))
 			return true
 		}
-		r.mu.Lock()
-		r.health.disk.note("the recorder's disk", err)
-		r.mu.Unlock()
 	}
 	return false
+}
+
+func (r *Recorder) writeToSpool(l *listed, blobs map[proof.Hash][]byte) error {
+	if err := writeSpooled(r.Spool, l, blobs); err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.health.disk.note("the recorder's disk", err)
+		return err
+	}
+	spooledTotal.Add(float64(l.bytes()))
+	return nil
 }

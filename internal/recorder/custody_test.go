@@ -73,13 +73,13 @@ func (s story) breakRecorder(n *node, keepsDisk bool) {
 		n.wipe()
 		return
 	case 6: // It comes back with the disk that it had a while before.
-		old := n.spool + ".old"
+		old := n.disk + ".old"
 		synctest.Wait()
-		_ = os.CopyFS(old, os.DirFS(n.spool))
+		_ = os.CopyFS(old, os.DirFS(n.disk))
 		time.Sleep(length)
 		n.kill()
 		n.wipe()
-		_ = os.Rename(old, n.spool)
+		_ = os.Rename(old, n.disk)
 	}
 	time.Sleep(length)
 	n.start()
@@ -141,6 +141,7 @@ func tell(t *testing.T, faults func(story), check func(w *world, channels []stri
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s := story{newWorld(t, 2+seed%3), rand.New(rand.NewPCG(uint64(seed), 1))}
+				defer s.watch("a", time.Second)()
 				var over atomic.Bool
 				comeAndGo := func(name string, longestBreak time.Duration) func(story) {
 					return func(s story) {

@@ -103,12 +103,13 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
+	asked := time.Now()
 	reply, err := f.Call(ctx, node, request)
 	if f.note(reply); err != nil || reply.Feed == nil {
 		return reply, err
 	}
 	f.Fed(reply.Feed)
-	return reply, f.Recorder.Apply(reply.Feed)
+	return reply, f.Recorder.Apply(reply.Feed, asked)
 }
 
 // note takes what a reply, which may be nil, says of recorders.

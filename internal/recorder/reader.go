@@ -69,6 +69,9 @@ func (r *Recorder) unstored(tip recording.Tip) []step {
 
 // Page implements recording.Reader.
 func (r *Recorder) Page(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
+	if entries, err := r.index.page(head, index); err == nil {
+		return entries, nil
+	}
 	return r.Store.Page(ctx, head, index)
 }
 
@@ -77,35 +80,47 @@ func (r *Recorder) Open(ctx context.Context, ref recording.Ref, blob recording.B
 	if blob.Pack != 0 {
 		return r.Store.Open(ctx, ref, blob)
 	}
-	seg, blobs := r.holder(ref.Channel, blob.Hash)
-	if seg != nil && blobs == nil {
-		_, blobs, _ = readSpooled(spoolPath(r.Spool, &seg.listed), true)
-	}
-	if blobs == nil {
+	seg, blobs, err := r.readHeld(ref.Channel, func(seg *segment) bool { return slices.Contains(seg.hashes(), blob.Hash) })
+	if seg == nil || err != nil {
 		return nil, recording.ErrNotFound
 	}
 	return io.NopCloser(bytes.NewReader(blobs[blob.Hash])), nil
 }
 
-// holder returns the queued segment that has a blob, or nil, and its blobs if they are in memory.
-func (r *Recorder) holder(channel recording.Channel, hash proof.Hash) (*segment, map[proof.Hash][]byte) {
+// readHeld returns the first wanted segment that the recorder has in memory or on its disk, or nil, and its blobs.
+func (r *Recorder) readHeld(channel recording.Channel, wanted func(*segment) bool) (*segment, map[proof.Hash][]byte, error) {
+	seg, where, blobs := r.findHeld(channel, wanted)
+	if where != onDisk {
+		return seg, blobs, nil
+	}
+	blobs, err := r.readFromSpool(seg)
+	return seg, blobs, err
+}
+
+func (r *Recorder) findHeld(channel recording.Channel, wanted func(*segment) bool) (*segment, place, map[proof.Hash][]byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c := r.channels[channel]; c != nil {
 		for _, seg := range c.queue {
-			if (seg.place == inMemory || seg.place == onDisk) && slices.Contains(seg.hashes(), hash) {
-				return seg, seg.blobs
+			if (seg.place == inMemory || seg.place == onDisk) && wanted(seg) {
+				return seg, seg.place, seg.blobs
 			}
 		}
 	}
-	return nil, nil
+	return nil, nowhere, nil
 }
 
-// noteDeletion has the channel's tip read again, so that Head says so at once.
-func (r *Recorder) noteDeletion(ref recording.Ref) {
+// Newest returns the channel's newest recording that the recorder knows of without the store.
+func (r *Recorder) Newest(channel recording.Channel) (ref recording.Ref, known bool) {
+	number, _ := r.knownTip(channel).Numbers()
+	return recording.Ref{Channel: channel, Number: number}, number != 0
+}
+
+func (r *Recorder) knownTip(channel recording.Channel) (tip recording.Tip) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c := r.channels[ref.Channel]; c != nil {
-		c.othersAdvanced = time.Now()
+	if c := r.channels[channel]; c != nil {
+		tip = c.tip
 	}
+	return tip
 }

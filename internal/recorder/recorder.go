@@ -3,6 +3,7 @@
 // A ledger node gives each recorded channel an owner and a backup, and feeds its entries to both. The owner fetches each
 // segment from the gateways, and stores a pack every ten seconds. A segment that is not stored in time is overdue: both
 // recorders then put it on their disks, before the gateways drop it. Whichever has the next segment may store it.
+// One that loses its disk, or takes another's place, copies what it lacks from the others.
 package recorder
 
 import (
@@ -48,9 +49,11 @@ type Parts struct {
 	Store    *recording.Store
 	Gateways Gateways
 	Events   Events
-	// Spool is the folder for overdue segments.
-	Spool       string
-	MemoryBytes int64
+	// Peer returns a client of another recorder.
+	Peer func(*v1.Recorder) Peer
+	// Spool is the folder for overdue segments, and Index that for the indexes of live recordings.
+	Spool, Index string
+	MemoryBytes  int64
 }
 
 // A Recorder may be called by any goroutine.
@@ -58,7 +61,8 @@ type Recorder struct {
 	Parts
 	// memory bounds the segments that have been fetched, and catchUpMemory those that are read back from the spool.
 	memory, catchUpMemory *semaphore.Weighted
-	fetches               *semaphore.Weighted
+	fetches, copies       *semaphore.Weighted
+	index                 indexFolder
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context
@@ -80,13 +84,17 @@ type Recorder struct {
 func New(parts Parts) (*Recorder, error) {
 	r := &Recorder{
 		Parts: parts, channels: map[recording.Channel]*channel{}, fetches: semaphore.NewWeighted(fetchesAtOnce),
+		copies: semaphore.NewWeighted(copiesAtOnce), index: indexFolder(parts.Index),
 		memory: semaphore.NewWeighted(parts.MemoryBytes / 2), catchUpMemory: semaphore.NewWeighted(parts.MemoryBytes / 4),
 	}
 	r.life, r.end = context.WithCancel(context.Background())
-	r.Store.OnDelete = r.noteDeletion
+	r.Store.OnDelete = r.learnTip
 	spooled, err := readSpool(parts.Spool)
 	for _, seg := range spooled {
 		r.channel(seg.channel).insert(seg)
+	}
+	for _, tip := range r.index.tips() {
+		r.channel(tip.Ref.Channel).setTip(tip, time.Time{})
 	}
 	return r, err
 }
@@ -99,8 +107,8 @@ func (r *Recorder) channel(name recording.Channel) *channel {
 	return r.channels[name]
 }
 
-// Apply takes a ledger node's feed.
-func (r *Recorder) Apply(feed *v1.Feed) error {
+// Apply takes a ledger node's feed, which the recorder asked for at that time.
+func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
@@ -113,6 +121,7 @@ func (r *Recorder) Apply(feed *v1.Feed) error {
 		if err != nil {
 			return err
 		}
+		c.lease.renew(one.Duty, asked, c.next)
 		for _, seg := range added {
 			if seg.place == atGateways {
 				r.takeCustody(seg)
@@ -160,10 +169,14 @@ func (r *Recorder) tick() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range r.channels {
+		if c.shouldRepair() {
+			r.beginRepair(c)
+		}
 		switch {
 		case c.writing:
 		case c.finished():
 			delete(r.channels, c.Channel)
+			go r.index.remove(c.Channel)
 		case r.writes < writesAtOnce && c.shouldWrite():
 			c.writing, r.writes = true, r.writes+1
 			go r.write(c) // Nothing waits for it, since a folder that hangs cannot be interrupted.

@@ -32,7 +32,7 @@ func (w *world) during(length time.Duration, meanwhile func()) {
 }
 
 func (n *node) spooled() []string {
-	files, _ := filepath.Glob(filepath.Join(n.spool, "*"))
+	files, _ := filepath.Glob(filepath.Join(n.disk, "spool", "*"))
 	return files
 }
 
@@ -184,7 +184,7 @@ func TestWithNoDiskMemoryHoldsWhatItCanAndTheRestIsAGap(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		n := w.nodes[0]
 		n.wipe()
-		require.NoError(t, os.WriteFile(n.spool, nil, 0o600))
+		require.NoError(t, os.WriteFile(n.disk, nil, 0o600))
 		w.store.set(storeFault{down: true})
 		w.during(7*time.Minute, func() {
 			time.Sleep(6 * time.Minute)

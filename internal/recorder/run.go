@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
-		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), recordings.Handler(roleOf))
+		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.Handler(roleOf, recordings.Handler(roleOf)))
 	})
 	return tasks.Wait()
 }
@@ -102,7 +102,8 @@ func open(ctx context.Context, config Config) (*process, error) {
 	p.gateways = segmentstore.New(segmentstore.Config{Identity: id, Network: network.Key, Awake: func() time.Duration { return time.Since(started) }})
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
-		Spool: filepath.Join(config.Dir, "spool"), MemoryBytes: int64(config.MemoryMB) << 20,
+		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
+		Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("recorder.dir: %w", err)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -24,19 +26,15 @@ import (
 // The spool has a file for each overdue segment. None is synced: another machine has a copy, and a torn one fails its hashes.
 const spoolSuffix = ".segment"
 
+func channelFileName(c recording.Channel) string {
+	return fmt.Sprintf("%s.%s.%x", c.Account, c.Name, c.CreationID)
+}
+
 func spoolPath(spool string, l *listed) string {
-	c := l.channel
-	return filepath.Join(spool, fmt.Sprintf("%s.%s.%x.%d.%d%s", c.Account, c.Name, c.CreationID, l.epoch, l.entry.Position, spoolSuffix))
+	return filepath.Join(spool, fmt.Sprintf("%s.%d.%d%s", channelFileName(l.channel), l.epoch, l.entry.Position, spoolSuffix))
 }
 
 func writeSpooled(spool string, l *listed, blobs map[proof.Hash][]byte) error {
-	header := &pb.Spooled{
-		Channel: l.channel.Proto(), RestoreEpoch: l.epoch, Entry: playlist.EntryProto(&l.entry), Ladder: playlist.LadderProto(l.ladder),
-		Listed: uint64(l.at), RecordedSince: uint64(l.recordedSince), FirstExpected: uint64(l.firstExpected), MayPredateRestore: l.mayPredateRestore,
-	}
-	for _, hash := range l.hashes() {
-		header.BlobBytes = append(header.BlobBytes, uint32(len(blobs[hash])))
-	}
 	if err := os.MkdirAll(spool, 0o700); err != nil {
 		return err
 	}
@@ -44,14 +42,25 @@ func writeSpooled(spool string, l *listed, blobs map[proof.Hash][]byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = protodelim.MarshalTo(file, header)
+	if err = errors.Join(encodeSegment(file, l, blobs), file.Close()); err != nil {
+		removeSpooled(spool, l)
+	}
+	return err
+}
+
+func encodeSegment(w io.Writer, l *listed, blobs map[proof.Hash][]byte) error {
+	header := &pb.Spooled{
+		Channel: l.channel.Proto(), RestoreEpoch: l.epoch, Entry: playlist.EntryProto(&l.entry), Ladder: playlist.LadderProto(l.ladder),
+		Listed: uint64(l.at), RecordedSince: uint64(l.recordedSince), FirstExpected: uint64(l.firstExpected), MayPredateRestore: l.mayPredateRestore,
+	}
+	for _, hash := range l.hashes() {
+		header.BlobBytes = append(header.BlobBytes, uint32(len(blobs[hash])))
+	}
+	_, err := protodelim.MarshalTo(w, header)
 	for _, hash := range l.hashes() {
 		if err == nil {
-			_, err = file.Write(blobs[hash])
+			_, err = w.Write(blobs[hash])
 		}
-	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		removeSpooled(spool, l)
 	}
 	return err
 }
@@ -66,7 +75,19 @@ func readSpooled(path string, wantBlobs bool) (l listed, blobs map[proof.Hash][]
 		return l, nil, err
 	}
 	defer file.Close()
-	reader, header := bufio.NewReader(file), new(pb.Spooled)
+	info, err := file.Stat()
+	if err != nil {
+		return l, nil, err
+	}
+	if l, blobs, err = decodeSegment(file, info.Size(), wantBlobs); err == nil && path != spoolPath(filepath.Dir(path), &l) {
+		return l, nil, errDamaged
+	}
+	return l, blobs, err
+}
+
+// decodeSegment undoes encodeSegment. Even without wantBlobs, it finds by the size that the end is missing.
+func decodeSegment(encoded io.Reader, size int64, wantBlobs bool) (l listed, blobs map[proof.Hash][]byte, err error) {
+	reader, header := bufio.NewReader(encoded), new(pb.Spooled)
 	if err := protodelim.UnmarshalFrom(reader, header); err != nil {
 		return l, nil, damage(err)
 	}
@@ -75,7 +96,11 @@ func readSpooled(path string, wantBlobs bool) (l listed, blobs map[proof.Hash][]
 		ladder: playlist.LadderOf(header.Ladder), at: playlist.Time(header.Listed), recordedSince: playlist.Time(header.RecordedSince),
 		firstExpected: proof.Position(header.FirstExpected), mayPredateRestore: header.MayPredateRestore,
 	}
-	if path != spoolPath(filepath.Dir(path), &l) || len(header.BlobBytes) != len(l.hashes()) {
+	wholeSize := int64(protowire.SizeBytes(proto.Size(header)))
+	for _, bytes := range header.BlobBytes {
+		wholeSize += int64(bytes)
+	}
+	if size != wholeSize || len(header.BlobBytes) != len(l.hashes()) {
 		return l, nil, errDamaged
 	}
 	if !wantBlobs {
@@ -83,7 +108,7 @@ func readSpooled(path string, wantBlobs bool) (l listed, blobs map[proof.Hash][]
 	}
 	blobs = map[proof.Hash][]byte{}
 	for i, hash := range l.hashes() {
-		blobs[hash] = make([]byte, min(header.BlobBytes[i], maxPackBytes))
+		blobs[hash] = make([]byte, header.BlobBytes[i])
 		if _, err := io.ReadFull(reader, blobs[hash]); err != nil {
 			return l, nil, damage(err)
 		} else if proof.Sum(blobs[hash]) != hash {
@@ -118,9 +143,7 @@ func readSpool(spool string) (segments []*segment, err error) {
 		path := filepath.Join(spool, file.Name())
 		switch l, _, err := readSpooled(path, false); {
 		case err == nil:
-			segments = append(segments, &segment{
-				listed: l, place: onDisk, since: time.Now().Add(-overdueAfter), fetchNow: func() {}, release: func() { go removeSpooled(spool, &l) },
-			})
+			segments = append(segments, spooledSegment(spool, l))
 		case isGone(err):
 			slog.Warn("a segment in the spool cannot be read, and is dropped", "file", path, "error", err)
 			_ = os.Remove(path)
@@ -129,4 +152,9 @@ func readSpool(spool string) (segments []*segment, err error) {
 		}
 	}
 	return segments, nil
+}
+
+// spooledSegment returns the segment whose file is in the spool.
+func spooledSegment(spool string, l listed) *segment {
+	return &segment{listed: l, place: onDisk, since: time.Now().Add(-overdueAfter), fetchNow: func() {}, release: func() { go removeSpooled(spool, &l) }}
 }

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	recordingv1 "github.com/tombola-live/tombola/api/tombola/recording/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -40,6 +41,8 @@ type world struct {
 	stopped  playlist.Time
 	epoch    uint64
 	channels map[string]*channel
+	// runs has each recorder's newest process, which may have ended.
+	runs map[string]*run
 	// rosters has nil for a ledger node that is down.
 	rosters       [3]*roster.Roster
 	leader        int
@@ -79,7 +82,7 @@ type listing struct {
 func newWorld(t *testing.T, recorders int) *world {
 	w := &world{
 		t: t, network: proof.NewSigner(), store: newFlakyStore(), born: time.Now().Add(-time.Hour),
-		channels: map[string]*channel{}, ready: map[string]int{}, gaps: map[string][]int{},
+		channels: map[string]*channel{}, runs: map[string]*run{}, ready: map[string]int{}, gaps: map[string][]int{},
 	}
 	w.startLedger()
 	for i := range recorders {
@@ -96,7 +99,7 @@ func newWorld(t *testing.T, recorders int) *world {
 }
 
 func (w *world) addRecorder(name string) {
-	n := &node{w: w, id: identity.Issue(w.network, proof.RoleRecorder, name), spool: filepath.Join(w.t.TempDir(), "spool")}
+	n := &node{w: w, id: identity.Issue(w.network, proof.RoleRecorder, name), disk: filepath.Join(w.t.TempDir(), "disk")}
 	w.nodes = append(w.nodes, n)
 	n.start()
 }
@@ -266,9 +269,9 @@ var errDown = errors.New("it is down")
 
 // A node is one recorder's machine.
 type node struct {
-	w     *world
-	id    *identity.Identity
-	spool string
+	w    *world
+	id   *identity.Identity
+	disk string
 	// run is its process, or nil.
 	*run
 }
@@ -280,8 +283,8 @@ type run struct {
 	alive context.Context
 	stop  func()
 	// These need w.mu.
-	pausedUntil     time.Time
-	cutOffFromStore bool
+	pausedUntil                       time.Time
+	cutOffFromStore, cutOffFromLedger bool
 }
 
 func (n *node) start() {
@@ -290,13 +293,15 @@ func (n *node) start() {
 	r := &run{w: n.w, alive: ctx, stop: func() { cancel(); tasks.Wait() }}
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
-		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Spool: n.spool, MemoryBytes: memoryBytes,
+		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer,
+		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)
 	follower := &recorder.Follower{Recorder: r.Recorder, StoreID: "the store", Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
 	tasks.Go(func() { r.Run(ctx) })
 	tasks.Go(func() { assert.NoError(n.w.t, follower.Run(ctx)) })
 	n.run = r
+	n.w.with(func() { n.w.runs[n.id.Certificate.Name] = r })
 }
 
 // kill leaves the disk as it is, without what a recorder writes when it is stopped.
@@ -304,10 +309,10 @@ func (n *node) kill() {
 	if n.run == nil {
 		return
 	}
-	_ = os.Rename(n.spool, n.spool+".kept")
+	_ = os.Rename(n.disk, n.disk+".kept")
 	n.shutDown()
 	n.wipe()
-	_ = os.Rename(n.spool+".kept", n.spool)
+	_ = os.Rename(n.disk+".kept", n.disk)
 }
 
 func (n *node) shutDown() {
@@ -315,7 +320,7 @@ func (n *node) shutDown() {
 	n.run = nil
 }
 
-func (n *node) wipe() { _ = os.RemoveAll(n.spool) }
+func (n *node) wipe() { _ = os.RemoveAll(n.disk) }
 
 func (r *run) pause(d time.Duration) {
 	r.w.with(func() { r.pausedUntil = time.Now().Add(d) })
@@ -353,6 +358,9 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 		if node, reply.Clock, reply.Leading = w.rosters[index], uint64(w.clock()), index == w.leader; reply.Leading {
 			w.leaderEntries += len(request.Progress)
 		}
+		if r.cutOffFromLedger {
+			node = nil
+		}
 	})
 	if node == nil {
 		return nil, errDown
@@ -384,6 +392,43 @@ func (r *run) Fetch(_ context.Context, name string, entry *playlist.Entry, hash 
 		w.fetches++
 		return data, nil
 	}
+}
+
+// A link carries one recorder's calls to another.
+type link struct{ from, to *run }
+
+func (r *run) peer(other *v1.Recorder) recorder.Peer {
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	return link{r, r.w.runs[other.Name]}
+}
+
+// answers reports whether the process runs, and is not paused.
+func (r *run) answers() bool {
+	r.w.mu.Lock()
+	defer r.w.mu.Unlock()
+	return r.alive.Err() == nil && time.Now().After(r.pausedUntil)
+}
+
+func over[Request any](ctx context.Context, l link, method func(context.Context, Request) (*recordingv1.Copy, error), request Request) (*recordingv1.Copy, error) {
+	if time.Sleep(5 * time.Millisecond); !l.to.answers() {
+		pace.Sleep(ctx, 5*time.Second)
+		return nil, errDown
+	}
+	reply, err := method(ctx, request)
+	return reply, errors.Join(err, l.from.awake())
+}
+
+func (l link) GetTip(ctx context.Context, r *recordingv1.GetTipRequest) (*recordingv1.Copy, error) {
+	return over(ctx, l, l.to.GetTip, r)
+}
+
+func (l link) GetPage(ctx context.Context, r *recordingv1.GetPageRequest) (*recordingv1.Copy, error) {
+	return over(ctx, l, l.to.GetPage, r)
+}
+
+func (l link) GetSegment(ctx context.Context, r *recordingv1.GetSegmentRequest) (*recordingv1.Copy, error) {
+	return over(ctx, l, l.to.GetSegment, r)
 }
 
 func (r *run) Ready(_ context.Context, id string) error {

@@ -45,11 +45,12 @@ func (r *Recorder) write(c *channel) {
 
 // storeNextPack writes one if there is any to write, and returns how long the next should wait.
 func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Duration, err error) {
-	if err := r.refreshTip(ctx, c); err != nil {
+	tip, err := r.freshTip(ctx, c)
+	if err != nil {
 		return 0, err
 	}
 	r.mu.Lock()
-	tip, maxBytes := c.tip, int64(maxPackBytes)
+	maxBytes := int64(maxPackBytes)
 	if c.failures > 1 {
 		maxBytes = 1 // A store that keeps failing is tried with one segment.
 	}
@@ -77,22 +78,23 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 	return packInterval + rand.N(packJitter), nil
 }
 
-func (r *Recorder) refreshTip(ctx context.Context, c *channel) error {
+// freshTip returns one that the store itself has given or taken lately.
+func (r *Recorder) freshTip(ctx context.Context, c *channel) (recording.Tip, error) {
 	r.mu.Lock()
-	fresh := c.tipIsCurrent() && time.Since(c.tipRead) < tipLife
+	tip, fresh := c.tip, c.tipIsCurrent() && time.Since(c.tipRead) < tipLife
 	r.mu.Unlock()
 	if fresh {
-		return nil
+		return tip, nil
 	}
 	asked := time.Now()
 	tip, err := r.Store.Newest(ctx, c.Channel)
 	if err != nil {
-		return err
+		return tip, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.setTip(tip, asked)
-	return nil
+	return tip, nil
 }
 
 // begin returns the tip of a channel's next recording.
@@ -144,8 +146,7 @@ func (r *Recorder) readBack(p *plan) (lost error) {
 			continue
 		}
 		var err error
-		if _, s.blobs, err = readSpooled(spoolPath(r.Spool, &s.segment.listed), true); isGone(err) {
-			r.fetchAgain(s.segment, err)
+		if s.blobs, err = r.readFromSpool(s.segment); isGone(err) {
 			lost = errSpoolLost
 		} else if err != nil {
 			return err

@@ -10,18 +10,6 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A Tip is all that a writer needs to go on with a recording.
-type Tip struct {
-	*Head
-	// OpenPage has the entries after the last full page.
-	OpenPage []Entry
-}
-
-// Begin returns the tip of a recording that has no pack yet.
-func Begin(ref Ref, private bool) Tip {
-	return Tip{Head: &Head{Ref: ref, Private: private, Manifest: proof.Manifest{ID: newID(ref), Channel: ref.Channel.Name}}}
-}
-
 // A Draft is a recording's next pack, while it is put together. It does no I/O.
 type Draft struct {
 	head Head
@@ -119,12 +107,12 @@ func (d *Draft) Sign(network proof.Key, recorder *identity.Identity, ready bool)
 	h, m := &d.head, &d.head.Manifest
 	pack := new(Pack)
 	h.pagesAtHand = map[int][]Entry{}
-	full := int(m.Entries) / proof.PageEntries
+	full := h.FullPages()
 	h.Pages, m.Pages, m.EndsMs = slices.Clone(h.Pages[:full]), slices.Clone(m.Pages[:full]), slices.Clone(m.EndsMs[:full])
 	ms, discontinuities := sums(d.entries)
 	ref := PageRef{StartMs: h.DurationMs - ms, Discontinuities: h.Discontinuities - discontinuities}
 	for page := range slices.Chunk(d.entries, proof.PageEntries) {
-		h.pagesAtHand[len(h.Pages)], ref.Location = page, d.body.add(encodePage(page))
+		h.pagesAtHand[len(h.Pages)], ref.Location = page, d.body.add(EncodePage(page))
 		h.Pages, m.Pages = append(h.Pages, ref), append(m.Pages, proof.Sum(canon.Marshal(new(Public(page)))))
 		ms, discontinuities := sums(page)
 		ref.StartMs, ref.Discontinuities = ref.StartMs+ms, ref.Discontinuities+discontinuities

@@ -69,7 +69,8 @@ func (l Location) proto() *pb.Location {
 
 func locationOf(m *pb.Location) Location { return Location{m.GetPack(), m.GetOffset(), m.GetBytes()} }
 
-func encodePage(entries []Entry) []byte {
+// EncodePage returns a page as a pack has it.
+func EncodePage(entries []Entry) []byte {
 	page := &pb.Page{Entries: make([]*pb.Entry, len(entries))}
 	for i := range entries {
 		e := &entries[i]
@@ -82,6 +83,15 @@ func encodePage(entries []Entry) []byte {
 		}
 	}
 	return marshal(page)
+}
+
+// DecodePage undoes EncodePage, and fails unless the result is the page that the head's manifest signs.
+func (h *Head) DecodePage(index int, data []byte) ([]Entry, error) {
+	entries, err := decodePage(data)
+	if err != nil || index >= len(h.Pages) || proof.Sum(canon.Marshal(new(Public(entries)))) != h.Manifest.Pages[index] {
+		return nil, fmt.Errorf("page %d is damaged", index)
+	}
+	return entries, nil
 }
 
 func decodePage(data []byte) ([]Entry, error) {

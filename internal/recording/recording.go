@@ -170,6 +170,9 @@ type Head struct {
 // Closed reports whether the channel's next entry belongs to another recording.
 func (h *Head) Closed() bool { return h.Manifest.Ready || h.Deleted }
 
+// PageAtHand returns one of the newest pages if the head was made in this process, and otherwise nil.
+func (h *Head) PageAtHand(index int) []Entry { return h.pagesAtHand[index] }
+
 // A Reader reads recordings. A Store reads what is stored, and a recorder adds the newest entries, which it has yet to store.
 type Reader interface {
 	// Head returns a recording's newest. That of a deleted recording says so.

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // ErrExists reports that another writer has taken an object's name.
@@ -38,7 +37,7 @@ type Store struct {
 	// Folder is the store's, if it is one.
 	Folder string
 	// OnDelete, if set, is told of each recording that Delete has marked.
-	OnDelete func(Ref)
+	OnDelete func(Tip)
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -141,7 +140,7 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 	if index < 0 || index >= len(head.Pages) {
 		return nil, ErrNotFound
 	}
-	if entries := head.pagesAtHand[index]; entries != nil {
+	if entries := head.PageAtHand(index); entries != nil {
 		return entries, nil
 	}
 	at := head.Pages[index].Location
@@ -149,9 +148,9 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 	if err != nil {
 		return nil, err
 	}
-	entries, err := decodePage(data)
-	if err != nil || proof.Sum(canon.Marshal(new(Public(entries)))) != head.Manifest.Pages[index] {
-		return nil, fmt.Errorf("page %d in %s is damaged", index, head.Ref.packKey(at.Pack))
+	entries, err := head.DecodePage(index, data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", head.Ref.packKey(at.Pack), err)
 	}
 	return entries, nil
 }
@@ -220,7 +219,7 @@ func (s *Store) Delete(ctx context.Context, ref Ref) error {
 		}
 		if head.Deleted {
 			if s.OnDelete != nil {
-				s.OnDelete(ref)
+				s.OnDelete(Tip{Head: head})
 			}
 			return s.removeAll(ctx, ref, ref.packKey(head.Pack))
 		}

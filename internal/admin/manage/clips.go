@@ -40,7 +40,7 @@ func (c Client) NewClip(ctx context.Context, account string, r NewClip) (Recordi
 	if err != nil {
 		return Recording{}, err
 	}
-	clip, err := c.Recorded.NewClip(ctx, library.ClipRequest{Recording: name, Start: r.Start, End: r.End, AtLeast: int(source.Segments)})
+	clip, err := c.Recorded.NewClip(ctx, library.ClipRequest{Recording: name, Start: r.Start, End: r.End})
 	if errors.Is(err, recording.ErrNotFound) {
 		err = refuse(connect.CodeNotFound, "recording %q was deleted meanwhile", id)
 	}

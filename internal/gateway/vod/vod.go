@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -26,8 +25,7 @@ const (
 	// answerLimit is how long a viewer waits for a recorder, or for the ledger. Players take an error much worse than a wait.
 	answerLimit = 6 * time.Second
 	// A fetch from a recorder costs CPU too, so a segment takes its turn before its size is known.
-	usualSegmentBytes    = 1 << 20
-	rememberedRecordings = 8192
+	usualSegmentBytes = 1 << 20
 )
 
 // Caches keep a recording for less time than its files stay right, so that a takedown reaches them.
@@ -51,7 +49,7 @@ var acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(,|$|;\s*q=(1|0\.\d*[1-
 // A Library is the recorders'.
 type Library interface {
 	File(ctx context.Context, r library.FileRequest, admit func(bytes int) error) (library.File, error)
-	List(ctx context.Context, r library.ListRequest) ([]library.Summary, error)
+	Current(ctx context.Context, channel recording.Channel) (library.Summary, error)
 }
 
 // A Route implements viewers.Route.
@@ -59,19 +57,12 @@ type Route struct {
 	registry  Registry
 	library   Library
 	downloads downloads
-	// lengths has the most entries that each live recording was seen with, so that its playlist never shrinks when a recorder fails.
-	lengths *lru.Cache[string, int]
-	// lastLive has the ID of each channel's recording that was last found live.
-	lastLive *lru.Cache[recording.Channel, string]
-	warn     rate.Sometimes
+	warn      rate.Sometimes
 }
 
 // New returns a route whose downloads count against the budget.
 func New(registry Registry, recorders Library, memory *budget.Budget) *Route {
-	route := &Route{registry: registry, library: recorders, downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second}}
-	route.lengths, _ = lru.New[string, int](rememberedRecordings) // Only a size of 0 is refused.
-	route.lastLive, _ = lru.New[recording.Channel, string](rememberedRecordings)
-	return route
+	return &Route{registry: registry, library: recorders, downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
 // Subject takes a recording's ID, or a channel's name.
@@ -124,8 +115,6 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 	request, expectedBytes := library.FileRequest{Recording: of, Name: r.File}, 0
 	if r.File == library.IndexFile {
 		request.Name = hls.IndexFor(r.Request)
-	} else if r.File == library.ManifestFile || path.Ext(r.File) == ".m3u8" {
-		request.AtLeast, _ = route.lengths.Get(of.ID)
 	}
 	switch path.Ext(r.File) {
 	case ".m3u8":
@@ -145,9 +134,6 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 	file, err := route.library.File(ctx, request, download.admit)
 	if err != nil {
 		return err
-	}
-	if seen, _ := route.lengths.Get(of.ID); !file.Ready && file.Entries > seen {
-		route.lengths.Add(of.ID, file.Entries)
 	}
 	if file.Gzipped {
 		r.ResponseHeader().Set("Content-Encoding", "gzip")

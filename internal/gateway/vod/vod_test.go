@@ -155,9 +155,9 @@ func TestAnotherRecorderAnswersForOneThatFails(t *testing.T) {
 	}
 }
 
-// A lagging reader gives an old head for its first few reads.
+// A lagging recorder has an old head for its first few reads, and knows that it has yet to catch up.
 type lagging struct {
-	*recording.Store
+	recordingtest.Owner
 	old   *recording.Head
 	reads atomic.Int32
 }
@@ -166,8 +166,10 @@ func (l *lagging) Head(ctx context.Context, ref recording.Ref) (*recording.Head,
 	if l.reads.Add(1) <= 2 {
 		return l.old, nil
 	}
-	return l.Store.Head(ctx, ref)
+	return l.Owner.Head(ctx, ref)
 }
+
+func (l *lagging) MayShow(head *recording.Head) bool { return head != l.old }
 
 func TestViewersWaitForARecorderThatIsBehindTheOneThatDied(t *testing.T) {
 	store := recordingtest.NewStore(t)
@@ -175,11 +177,15 @@ func TestViewersWaitForARecorderThatIsBehindTheOneThatDied(t *testing.T) {
 	stored := w.Head
 	id, newest := w.Write("s").Manifest.ID, recordingtest.SegmentFile("720p", 2)
 	for file, want := range map[string]string{"720p.m3u8": newest, newest: "720p of entry 2"} {
-		owner := &failing{Handler: recorderOf(store, store)}
-		g := startGateway(t, owner, recorderOf(store, &lagging{Store: store, old: stored}))
-		require.Contains(t, g.text(200, id+"/720p.m3u8"), newest)
-		owner.trouble.Store(new(troubles["dead"]))
-		require.Contains(t, g.text(200, id+"/"+file), want)
+		for _, next := range []string{"the same gateway", "another gateway"} {
+			owner, backup := &failing{Handler: recorderOf(store, store)}, recorderOf(store, &lagging{Owner: recordingtest.Owner{Reader: store}, old: stored})
+			g := startGateway(t, owner, backup)
+			require.Contains(t, g.text(200, id+"/720p.m3u8"), newest)
+			if owner.trouble.Store(new(troubles["dead"])); next == "another gateway" {
+				g = startGateway(t, owner, backup)
+			}
+			require.Contains(t, g.text(200, id+"/"+file), want, next)
+		}
 	}
 }
 

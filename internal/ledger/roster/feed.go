@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -42,16 +41,19 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	}
 	feed.Recorders, feed.UnixMs = r.recorders(), date
 	r.dropStalePairs(feed.Recorders, len(active))
-	channels := slices.Collect(maps.Keys(caller.progress))
+	channels := r.spooledChannels(recorder, feed.Recorders)
+	for channel := range caller.progress {
+		channels[channel] = true
+	}
 	for _, name := range append(active, r.unseen(playlists)...) {
 		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
 			continue
 		}
-		if record := money.RecordedChannel(name); recordedLately(record, date) && caller.progress[channelOf(record)] == nil {
-			channels = append(channels, channelOf(record))
+		if record := money.RecordedChannel(name); recordedLately(record, date) {
+			channels[channelOf(record)] = true
 		}
 	}
-	for _, channel := range channels {
+	for channel := range channels {
 		var next proof.Position
 		if cursor := caller.progress[channel].GetNext(); cursor.GetRestoreEpoch() == feed.RestoreEpoch {
 			next = proof.Position(cursor.GetPosition())
@@ -67,10 +69,26 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	return feed, nil
 }
 
+// spooledChannels returns those of a recorder's channels that have segments on any recorder's disk. They may have long been off air.
+func (r *Roster) spooledChannels(recorder string, recorders []*pb.Recorder) map[recording.Channel]bool {
+	channels := map[recording.Channel]bool{}
+	for _, m := range r.members {
+		if m.absent() || m.SpooledBytes == 0 {
+			continue
+		}
+		for channel, progress := range m.progress {
+			if progress.OnDiskUntil != nil && r.duty(recorder, channel.Name, recorders) != pb.ChannelFeed_DUTY_NONE {
+				channels[channel] = true
+			}
+		}
+	}
+	return channels
+}
+
 // unseen returns, in the first feeds after a time with no recorder, the channels that came and went meanwhile.
 func (r *Roster) unseen(playlists Playlists) []string {
 	listening := time.Since(r.listeningSince)
-	if listening > warmUp+absentAfter {
+	if listening > warmUp+AbsentAfter {
 		r.unwatched = 0
 		return nil
 	}

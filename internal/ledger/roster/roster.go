@@ -20,8 +20,8 @@ import (
 const (
 	// CallEvery is how often a recorder calls each node.
 	CallEvery = 500 * time.Millisecond
-	// absentAfter is the silence after which a recorder's channels go to others.
-	absentAfter = 6 * CallEvery
+	// AbsentAfter is the silence after which a recorder's channels go to others.
+	AbsentAfter = 6 * CallEvery
 	// A node that has heard nobody for warmUp, as after a start or a pause, listens for as long before it judges who is absent.
 	warmUp = 3 * CallEvery
 	// diskPatience is how long others wait for an absent recorder that has the only copy of a segment on its disk.
@@ -89,7 +89,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 func (r *Roster) noteSilent(recorders []*pb.Recorder) {
 	for _, told := range recorders {
 		heard := time.Now().Add(-time.Duration(told.SilentMs) * time.Millisecond)
-		if known := r.members[told.Name]; known == nil || heard.Sub(known.heard) > absentAfter {
+		if known := r.members[told.Name]; known == nil || heard.Sub(known.heard) > AbsentAfter {
 			r.members[told.Name] = &member{Recorder: told, heard: heard, hearsay: true}
 		}
 	}
@@ -121,7 +121,7 @@ func (r *Roster) checkStore(m *member) error {
 	return nil
 }
 
-func (m *member) absent() bool { return m.hearsay || time.Since(m.heard) > absentAfter }
+func (m *member) absent() bool { return m.hearsay || time.Since(m.heard) > AbsentAfter }
 
 // Forget drops the recorders whose keys are revoked.
 func (r *Roster) Forget(revoked func(name string) bool) {

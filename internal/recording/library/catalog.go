@@ -74,6 +74,23 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 	return summaries, err
 }
 
+// current returns a channel's live recording. Its recorders know it while the store is down.
+func (l *Library) current(ctx context.Context, channel recording.Channel) (Summary, error) {
+	if ref, known := l.reader.Newest(channel); known {
+		if head, err := l.reader.Head(ctx, ref); err == nil && !head.Closed() {
+			return summarize(head), nil
+		}
+	}
+	newest, err := l.list(ctx, ListRequest{Channel: channel, Limit: 1})
+	if err != nil {
+		return Summary{}, err
+	}
+	if len(newest) == 0 || !newest[0].Live() {
+		return Summary{}, recording.ErrNotFound
+	}
+	return newest[0], nil
+}
+
 // refsOf returns a channel's recordings or its clips, with their tombstones, newest first.
 func (l *Library) refsOf(ctx context.Context, channel recording.Channel, clips bool) (refs []recording.Ref, _ error) {
 	list := l.store.Recordings

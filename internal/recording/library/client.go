@@ -61,6 +61,11 @@ func (c *Client) List(ctx context.Context, r ListRequest) ([]Summary, error) {
 	return call(ctx, c, r.Channel.Name, listCall, r, readJSON[[]Summary])
 }
 
+// Current fails with recording.ErrNotFound unless the channel has a live recording.
+func (c *Client) Current(ctx context.Context, channel recording.Channel) (Summary, error) {
+	return call(ctx, c, channel.Name, currentCall, channel, readJSON[Summary])
+}
+
 // Describe fails with recording.ErrNotFound if there is no such recording.
 func (c *Client) Describe(ctx context.Context, r Recording) (Summary, error) {
 	return call(ctx, c, r.Channel.Name, describeCall, r, readJSON[Summary])

@@ -26,8 +26,6 @@ type ClipRequest struct {
 	Recording
 	Start float64  `json:"start"`
 	End   *float64 `json:"end"`
-	// AtLeast is as in a FileRequest.
-	AtLeast int `json:"at_least"`
 }
 
 // rangeMs places the request in a recording of this length.

@@ -24,12 +24,9 @@ type clipPlan struct {
 }
 
 func (l *Library) claimClip(ctx context.Context, r ClipRequest) (plan clipPlan, _ error) {
-	source, err := l.head(ctx, r.Channel, r.ID, 0)
+	source, err := l.presentHead(ctx, r.Channel, r.ID, 0)
 	if err != nil {
 		return plan, err
-	}
-	if int(source.Manifest.Entries) < r.AtLeast {
-		return plan, errBehind
 	}
 	if plan.First, plan.Last, err = l.clipEntries(ctx, source, r); err != nil {
 		return plan, err

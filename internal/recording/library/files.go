@@ -39,8 +39,6 @@ type File struct {
 type FileRequest struct {
 	Recording
 	Name string `json:"name"`
-	// AtLeast is a number of entries that the recording is known to have had. A recorder that sees fewer does not answer.
-	AtLeast int `json:"at_least"`
 	// Gzip asks for a playlist to be compressed.
 	Gzip bool `json:"gzip"`
 	// Offset is where a piece of an MP4 begins.
@@ -55,12 +53,12 @@ type Recording struct {
 
 // file reads a recording's head a few times a second at most, whatever viewers ask for.
 func (l *Library) file(ctx context.Context, r FileRequest) (file File, _ error) {
-	ages := []time.Duration{entryHeadAge, playlistHeadAge}
+	ages, readHead := []time.Duration{entryHeadAge, playlistHeadAge}, l.head
 	if r.Name == ManifestFile || playlistName.MatchString(r.Name) {
-		ages = ages[1:]
+		ages, readHead = ages[1:], l.presentHead
 	}
 	for _, maxAge := range ages {
-		head, err := l.head(ctx, r.Channel, r.ID, maxAge)
+		head, err := readHead(ctx, r.Channel, r.ID, maxAge)
 		if err != nil {
 			return File{}, err
 		}
@@ -77,9 +75,6 @@ var errNoFile = errors.New("the recording has no such file")
 
 func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileRequest) (_ File, err error) {
 	file := File{Private: head.Private, Ready: head.Manifest.Ready, Entries: int(head.Manifest.Entries)}
-	if file.Entries < r.AtLeast && !file.Ready {
-		return File{}, errBehind
-	}
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
 	} else if r.Name == MP4File && head.Ref.IsClip() {

@@ -20,6 +20,7 @@ const PathPrefix = "/library/1/"
 const (
 	fileCall, listCall, describeCall, deleteCall, storageCall = "file", "list", "describe", "delete", "storage"
 	claimClipCall, fillClipCall                               = "claim-clip", "fill-clip"
+	currentCall                                               = "current"
 	// fileHeader has the JSON of a File, whose bytes are the body.
 	fileHeader      = "Tombola-File"
 	maxRequestBytes = 4 << 10
@@ -32,8 +33,9 @@ const (
 func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forGateways := http.NewServeMux()
 	forGateways.Handle("POST "+PathPrefix+fileCall, limited(filesAtOnce, serve(l.file, sendFile)))
-	forGateways.Handle("POST "+PathPrefix+listCall, serve(l.list, sendJSON))
+	forGateways.Handle("POST "+PathPrefix+currentCall, serve(l.current, sendJSON))
 	forAdmins := http.NewServeMux()
+	forAdmins.Handle("POST "+PathPrefix+listCall, serve(l.list, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+describeCall, serve(l.describe, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+deleteCall, serve(l.delete, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+storageCall, serve(l.storage, sendJSON))

@@ -34,11 +34,19 @@ type Ledger interface {
 	AnnounceRecording(context.Context, *pb.AnnounceRecordingRequest) (*pb.AnnounceRecordingResponse, error)
 }
 
+// A Recorder also reads the segments that it has yet to store.
+type Recorder interface {
+	recording.Reader
+	// MayShow reports whether a head of a live recording is as long as any that a recorder has shown.
+	MayShow(*recording.Head) bool
+	// Newest returns a channel's newest recording that is known without the store.
+	Newest(recording.Channel) (ref recording.Ref, known bool)
+}
+
 // A Library is safe for concurrent use.
 type Library struct {
-	store *recording.Store
-	// reader also has the segments that this recorder has yet to store.
-	reader recording.Reader
+	store  *recording.Store
+	reader Recorder
 	ledger Ledger
 	// The recorder signs clips for the network.
 	network  proof.Key
@@ -63,7 +71,7 @@ type pageKey struct {
 }
 
 // New returns a recorder's library.
-func New(store *recording.Store, reader recording.Reader, ledger Ledger, network proof.Key, recorder *identity.Identity) *Library {
+func New(store *recording.Store, reader Recorder, ledger Ledger, network proof.Key, recorder *identity.Identity) *Library {
 	l := &Library{store: store, reader: reader, ledger: ledger, network: network, recorder: recorder, clipping: semaphore.NewWeighted(clipsAtOnce)}
 	l.heads, _ = lru.New[recording.Ref, cachedHead](cachedHeads) // Only a size of 0 is refused.
 	l.pages, _ = lru.New[pageKey, []recording.Entry](cachedPages)
@@ -97,6 +105,15 @@ func (l *Library) head(ctx context.Context, channel recording.Channel, id string
 	head, err := l.headOrTombstone(ctx, channel, id, maxAge)
 	if err == nil && !isVisible(head) {
 		return nil, recording.ErrNotFound
+	}
+	return head, err
+}
+
+// presentHead is head for an answer that shows where a recording ends. For a live one, only its owner gives that.
+func (l *Library) presentHead(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
+	head, err := l.head(ctx, channel, id, maxAge)
+	if err == nil && !head.Closed() && !l.reader.MayShow(head) {
+		return nil, errBehind
 	}
 	return head, err
 }

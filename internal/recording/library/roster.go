@@ -34,13 +34,15 @@ type RecorderLister interface {
 
 // NewClient returns a client that calls as a gateway or an admin.
 func NewClient(network proof.Key, id *identity.Identity, ledger RecorderLister) *Client {
-	return &Client{
-		Addresses: (&roster{ledger: ledger}).addresses,
-		Transport: &http.Transport{
-			TLSClientConfig:     id.ClientTLS(network, proof.RoleRecorder, "http/1.1"),
-			TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second,
-			MaxConnsPerHost: filesAtOnce, MaxIdleConnsPerHost: filesAtOnce, DisableCompression: true,
-		},
+	return &Client{Addresses: (&roster{ledger: ledger}).addresses, Transport: NewTransport(network, id)}
+}
+
+// NewTransport returns one that reaches recorders' link ports.
+func NewTransport(network proof.Key, id *identity.Identity) *http.Transport {
+	return &http.Transport{
+		TLSClientConfig:     id.ClientTLS(network, proof.RoleRecorder, "http/1.1"),
+		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second,
+		MaxConnsPerHost: filesAtOnce, MaxIdleConnsPerHost: filesAtOnce, DisableCompression: true,
 	}
 }
 

@@ -119,9 +119,22 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 	return e, blobs
 }
 
-// NewLibrary returns one that signs as the writers do.
+// An Owner is a recorder that has caught up with every recording.
+type Owner struct{ recording.Reader }
+
+// MayShow implements library.Recorder.
+func (Owner) MayShow(*recording.Head) bool { return true }
+
+// Newest implements library.Recorder.
+func (Owner) Newest(recording.Channel) (ref recording.Ref, known bool) { return ref, false }
+
+// NewLibrary returns one that signs as the writers do. A reader that is no library.Recorder becomes an Owner.
 func NewLibrary(store *recording.Store, reader recording.Reader, ledger library.Ledger) *library.Library {
-	return library.New(store, reader, ledger, Network, recorder)
+	owner, ok := reader.(library.Recorder)
+	if !ok {
+		owner = Owner{reader}
+	}
+	return library.New(store, owner, ledger, Network, recorder)
 }
 
 // Handler serves a library to a caller with this role.

@@ -10,7 +10,7 @@ A recording must play up to the live edge, open in under 1 s after 12 hours, out
 
 A gateway decides who may have a file, takes a viewer's turn before it fetches, and counts the bytes against its budget.
 It holds a whole file, so a recorder that dies in mid-answer costs the viewer nothing. The next recorder is asked after a failure, or after 400 ms.
-It also remembers how long each live recording was. A recorder that sees less does not answer, so a playlist does not shrink at that gateway.
+It first remembered how long each live recording was, so that a playlist did not shrink. [A lease](one-recorder-shows-the-end.md) has replaced that.
 
 A gateway serves no recording while its copy of the ledger is over 5 s old. That makes recordings stop with the ledger's quorum. The alternative lets a gateway that is cut off go on serving what was taken down.
 
@@ -24,7 +24,7 @@ Five ffmpeg encoders ran on `tombola dev`, each with a viewer that polled every 
 | A recorder is killed | 2.6 s | 3.5 s | 0 |
 | A recorder is paused | 1.9 s | 2.9 s | 0 |
 | MinIO is paused | 1.6 s | 1.0 s | 0 |
-| The store is down, and the recorder restarts too | Until the store returns | 6 s | 503, since the head is only in the store |
+| The store is down, and the recorder restarts too | Until the store returns | 6 s | 503, since the head was only in the store. [Now mended](repair-from-peers.md) |
 
 With curl at a real gateway, a generated recording of 12 hours took 0.13 s on MinIO and 0.11 s in a folder for its index, one playlist and a first segment. A seek took 5 ms. Its segments were a few bytes each, so add a real one's transfer.
 

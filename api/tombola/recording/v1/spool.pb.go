@@ -134,6 +134,302 @@ func (x *Spooled) GetBlobBytes() []uint32 {
 	return nil
 }
 
+// A Tip is a recording's newest head, and the page that is not yet full. Both are encoded as in a pack.
+type Tip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *v1.RecordedChannel    `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Recording     uint32                 `protobuf:"varint,2,opt,name=recording" json:"recording,omitempty"`
+	Pack          uint32                 `protobuf:"varint,3,opt,name=pack" json:"pack,omitempty"`
+	Head          []byte                 `protobuf:"bytes,4,opt,name=head" json:"head,omitempty"`
+	OpenPage      []byte                 `protobuf:"bytes,5,opt,name=open_page,json=openPage" json:"open_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tip) Reset() {
+	*x = Tip{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tip) ProtoMessage() {}
+
+func (x *Tip) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tip.ProtoReflect.Descriptor instead.
+func (*Tip) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Tip) GetChannel() *v1.RecordedChannel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
+func (x *Tip) GetRecording() uint32 {
+	if x != nil {
+		return x.Recording
+	}
+	return 0
+}
+
+func (x *Tip) GetPack() uint32 {
+	if x != nil {
+		return x.Pack
+	}
+	return 0
+}
+
+func (x *Tip) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *Tip) GetOpenPage() []byte {
+	if x != nil {
+		return x.OpenPage
+	}
+	return nil
+}
+
+// Asks for the Tip of a channel's newest recording, if that is later than this one.
+type GetTipRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *v1.RecordedChannel    `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Recording     uint32                 `protobuf:"varint,2,opt,name=recording" json:"recording,omitempty"`
+	Pack          uint32                 `protobuf:"varint,3,opt,name=pack" json:"pack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTipRequest) Reset() {
+	*x = GetTipRequest{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTipRequest) ProtoMessage() {}
+
+func (x *GetTipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTipRequest.ProtoReflect.Descriptor instead.
+func (*GetTipRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GetTipRequest) GetChannel() *v1.RecordedChannel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
+func (x *GetTipRequest) GetRecording() uint32 {
+	if x != nil {
+		return x.Recording
+	}
+	return 0
+}
+
+func (x *GetTipRequest) GetPack() uint32 {
+	if x != nil {
+		return x.Pack
+	}
+	return 0
+}
+
+// Asks for a full page of a channel's newest recording.
+type GetPageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *v1.RecordedChannel    `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Index         uint32                 `protobuf:"varint,2,opt,name=index" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPageRequest) Reset() {
+	*x = GetPageRequest{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPageRequest) ProtoMessage() {}
+
+func (x *GetPageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPageRequest.ProtoReflect.Descriptor instead.
+func (*GetPageRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetPageRequest) GetChannel() *v1.RecordedChannel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
+func (x *GetPageRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Asks for the first segment in a range, as a spool's file has it.
+type GetSegmentRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *v1.RecordedChannel    `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	From          *v1.Cursor             `protobuf:"bytes,2,opt,name=from" json:"from,omitempty"`
+	Until         *v1.Cursor             `protobuf:"bytes,3,opt,name=until" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSegmentRequest) Reset() {
+	*x = GetSegmentRequest{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSegmentRequest) ProtoMessage() {}
+
+func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSegmentRequest.ProtoReflect.Descriptor instead.
+func (*GetSegmentRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetSegmentRequest) GetChannel() *v1.RecordedChannel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
+func (x *GetSegmentRequest) GetFrom() *v1.Cursor {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *GetSegmentRequest) GetUntil() *v1.Cursor {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+type Copy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copy) Reset() {
+	*x = Copy{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copy) ProtoMessage() {}
+
+func (x *Copy) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
+func (*Copy) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Copy) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 var File_tombola_recording_v1_spool_proto protoreflect.FileDescriptor
 
 const file_tombola_recording_v1_spool_proto_rawDesc = "" +
@@ -149,7 +445,31 @@ const file_tombola_recording_v1_spool_proto_rawDesc = "" +
 	"\x0efirst_expected\x18\a \x01(\x04R\rfirstExpected\x12.\n" +
 	"\x13may_predate_restore\x18\b \x01(\bR\x11mayPredateRestore\x12\x1d\n" +
 	"\n" +
-	"blob_bytes\x18\t \x03(\rR\tblobBytesBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"blob_bytes\x18\t \x03(\rR\tblobBytes\"\x9f\x01\n" +
+	"\x03Tip\x125\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12\x1c\n" +
+	"\trecording\x18\x02 \x01(\rR\trecording\x12\x12\n" +
+	"\x04pack\x18\x03 \x01(\rR\x04pack\x12\x12\n" +
+	"\x04head\x18\x04 \x01(\fR\x04head\x12\x1b\n" +
+	"\topen_page\x18\x05 \x01(\fR\bopenPage\"x\n" +
+	"\rGetTipRequest\x125\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12\x1c\n" +
+	"\trecording\x18\x02 \x01(\rR\trecording\x12\x12\n" +
+	"\x04pack\x18\x03 \x01(\rR\x04pack\"]\n" +
+	"\x0eGetPageRequest\x125\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\rR\x05index\"\x9c\x01\n" +
+	"\x11GetSegmentRequest\x125\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12&\n" +
+	"\x04from\x18\x02 \x01(\v2\x12.tombola.v1.CursorR\x04from\x12(\n" +
+	"\x05until\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x05until\"\x1a\n" +
+	"\x04Copy\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xf8\x01\n" +
+	"\vCopyService\x12I\n" +
+	"\x06GetTip\x12#.tombola.recording.v1.GetTipRequest\x1a\x1a.tombola.recording.v1.Copy\x12K\n" +
+	"\aGetPage\x12$.tombola.recording.v1.GetPageRequest\x1a\x1a.tombola.recording.v1.Copy\x12Q\n" +
+	"\n" +
+	"GetSegment\x12'.tombola.recording.v1.GetSegmentRequest\x1a\x1a.tombola.recording.v1.CopyBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_tombola_recording_v1_spool_proto_rawDescOnce sync.Once
@@ -163,22 +483,40 @@ func file_tombola_recording_v1_spool_proto_rawDescGZIP() []byte {
 	return file_tombola_recording_v1_spool_proto_rawDescData
 }
 
-var file_tombola_recording_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tombola_recording_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tombola_recording_v1_spool_proto_goTypes = []any{
 	(*Spooled)(nil),            // 0: tombola.recording.v1.Spooled
-	(*v1.RecordedChannel)(nil), // 1: tombola.v1.RecordedChannel
-	(*v11.Entry)(nil),          // 2: tombola.playlist.v1.Entry
-	(*v11.Rung)(nil),           // 3: tombola.playlist.v1.Rung
+	(*Tip)(nil),                // 1: tombola.recording.v1.Tip
+	(*GetTipRequest)(nil),      // 2: tombola.recording.v1.GetTipRequest
+	(*GetPageRequest)(nil),     // 3: tombola.recording.v1.GetPageRequest
+	(*GetSegmentRequest)(nil),  // 4: tombola.recording.v1.GetSegmentRequest
+	(*Copy)(nil),               // 5: tombola.recording.v1.Copy
+	(*v1.RecordedChannel)(nil), // 6: tombola.v1.RecordedChannel
+	(*v11.Entry)(nil),          // 7: tombola.playlist.v1.Entry
+	(*v11.Rung)(nil),           // 8: tombola.playlist.v1.Rung
+	(*v1.Cursor)(nil),          // 9: tombola.v1.Cursor
 }
 var file_tombola_recording_v1_spool_proto_depIdxs = []int32{
-	1, // 0: tombola.recording.v1.Spooled.channel:type_name -> tombola.v1.RecordedChannel
-	2, // 1: tombola.recording.v1.Spooled.entry:type_name -> tombola.playlist.v1.Entry
-	3, // 2: tombola.recording.v1.Spooled.ladder:type_name -> tombola.playlist.v1.Rung
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6,  // 0: tombola.recording.v1.Spooled.channel:type_name -> tombola.v1.RecordedChannel
+	7,  // 1: tombola.recording.v1.Spooled.entry:type_name -> tombola.playlist.v1.Entry
+	8,  // 2: tombola.recording.v1.Spooled.ladder:type_name -> tombola.playlist.v1.Rung
+	6,  // 3: tombola.recording.v1.Tip.channel:type_name -> tombola.v1.RecordedChannel
+	6,  // 4: tombola.recording.v1.GetTipRequest.channel:type_name -> tombola.v1.RecordedChannel
+	6,  // 5: tombola.recording.v1.GetPageRequest.channel:type_name -> tombola.v1.RecordedChannel
+	6,  // 6: tombola.recording.v1.GetSegmentRequest.channel:type_name -> tombola.v1.RecordedChannel
+	9,  // 7: tombola.recording.v1.GetSegmentRequest.from:type_name -> tombola.v1.Cursor
+	9,  // 8: tombola.recording.v1.GetSegmentRequest.until:type_name -> tombola.v1.Cursor
+	2,  // 9: tombola.recording.v1.CopyService.GetTip:input_type -> tombola.recording.v1.GetTipRequest
+	3,  // 10: tombola.recording.v1.CopyService.GetPage:input_type -> tombola.recording.v1.GetPageRequest
+	4,  // 11: tombola.recording.v1.CopyService.GetSegment:input_type -> tombola.recording.v1.GetSegmentRequest
+	5,  // 12: tombola.recording.v1.CopyService.GetTip:output_type -> tombola.recording.v1.Copy
+	5,  // 13: tombola.recording.v1.CopyService.GetPage:output_type -> tombola.recording.v1.Copy
+	5,  // 14: tombola.recording.v1.CopyService.GetSegment:output_type -> tombola.recording.v1.Copy
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tombola_recording_v1_spool_proto_init() }
@@ -192,9 +530,9 @@ func file_tombola_recording_v1_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_recording_v1_spool_proto_rawDesc), len(file_tombola_recording_v1_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_tombola_recording_v1_spool_proto_goTypes,
 		DependencyIndexes: file_tombola_recording_v1_spool_proto_depIdxs,

@@ -1,0 +1,93 @@
+package recorder_test
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
+)
+
+// watch keeps asking every recorder where a channel's live recording ends, as gateways that share no memory would, and requires that
+// no answer is shorter than an earlier one. stop returns the longest time between two answers.
+func (w *world) watch(channel string, every time.Duration) (stop func() time.Duration) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var (
+		asking   sync.WaitGroup
+		shown    recording.Cursor
+		answered time.Time
+		longest  time.Duration
+	)
+	ask := func(r *run) {
+		ref, _ := r.Newest(refOf(channel, 0).Channel)
+		head, err := r.Head(ctx, ref)
+		if err != nil || head.Closed() || !r.answers() {
+			return
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if r.MayShow(head) {
+			assert.False(w.t, head.Next.Before(shown), "%v: %s ends the playlist at %v, and it has reached %v", time.Now(), r.Identity.Certificate.Name, head.Next, shown)
+			if !answered.IsZero() {
+				longest = max(longest, time.Since(answered))
+			}
+			shown, answered = head.Next, time.Now()
+		}
+	}
+	asking.Go(func() {
+		pace.Repeat(ctx, every, func() {
+			var runs []*run
+			w.with(func() { runs = slices.Collect(maps.Values(w.runs)) })
+			for _, r := range runs {
+				asking.Go(func() { ask(r) })
+			}
+		})
+	})
+	return func() time.Duration {
+		cancel()
+		asking.Wait()
+		return max(longest, time.Since(answered))
+	}
+}
+
+func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
+	for name, fail := range map[string]func(owner *node){
+		"its owner dies":             (*node).kill,
+		"its owner restarts":         func(n *node) { n.kill(); n.start() },
+		"its owner comes back":       func(n *node) { n.kill(); time.Sleep(7 * time.Second); n.wipe(); n.start() },
+		"its owner is paused":        func(n *node) { n.pause(8 * time.Second) },
+		"its owner stalls":           func(n *node) { n.pause(2800 * time.Millisecond) },
+		"its owner loses the ledger": func(n *node) { n.w.with(func() { n.cutOffFromLedger = true }) },
+		"its stand-in does not hear that the owner is back": func(n *node) {
+			n.kill()
+			time.Sleep(10*time.Second + 500*time.Millisecond)
+			standIn, _ := n.w.owner()
+			n.w.with(func() { standIn.cutOffFromLedger = true })
+			n.start()
+		},
+		"more recorders arrive": func(n *node) { n.w.addRecorder("x"); n.w.addRecorder("y"); n.w.addRecorder("z") },
+	} {
+		for outage, fault := range map[string]storeFault{"in calm": {}, "while the store is down": {down: true}} {
+			t.Run(name+" "+outage, func(t *testing.T) {
+				inWorld(t, 2, func(t *testing.T, w *world) {
+					stop := w.watch("a", 70*time.Millisecond)
+					w.during(2*time.Minute, func() {
+						time.Sleep(20 * time.Second)
+						w.store.set(fault)
+						time.Sleep(61*time.Second + 230*time.Millisecond)
+						owner, _ := w.owner()
+						fail(owner)
+					})
+					require.Less(t, stop(), 4*time.Second, "a gateway waits 6 s for an answer")
+				})
+			})
+		}
+	}
+}

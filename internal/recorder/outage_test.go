@@ -1,0 +1,78 @@
+package recorder_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// diskLosses are the ways in which a machine loses what it had spooled.
+var diskLosses = map[string]func(n *node){
+	"it restarts with an empty disk": func(n *node) { n.kill(); n.wipe(); n.start() },
+	"its disk is emptied as it runs": (*node).wipe,
+	"a power cut tears its files": func(n *node) {
+		n.kill()
+		for _, file := range n.spooled() {
+			info, err := os.Stat(file)
+			require.NoError(n.w.t, err)
+			require.NoError(n.w.t, os.Truncate(file, info.Size()-1))
+		}
+		n.start()
+	},
+	"a new machine replaces it": func(n *node) { n.kill(); n.w.addRecorder("new-" + n.id.Certificate.Name) },
+}
+
+func TestEveryDiskMayBeLostInTurnDuringOneOutageOfTheStore(t *testing.T) {
+	for name, lose := range diskLosses {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(t *testing.T, w *world) {
+				w.during(15*time.Minute, func() {
+					time.Sleep(30 * time.Second)
+					w.store.set(storeFault{down: true})
+					w.broadcast("ended", time.Minute)
+					time.Sleep(4 * time.Minute)
+					for _, n := range w.nodes[:2] {
+						lose(n)
+						time.Sleep(30 * time.Second)
+					}
+					w.store.set(storeFault{})
+				})
+				w.requireWhole("a", "ended")
+				for _, n := range w.nodes[len(w.nodes)-2:] {
+					require.Empty(t, n.Describe().StoreFailure)
+					require.Empty(t, n.spooled())
+				}
+			})
+		})
+	}
+}
+
+func TestALiveRecordingIsServedWhileTheStoreIsDownAndItsOwnerFails(t *testing.T) {
+	for name, fail := range map[string]func(owner, backup *node){
+		"it restarts":                    func(owner, _ *node) { owner.kill(); owner.start() },
+		"it restarts with an empty disk": func(owner, _ *node) { owner.kill(); owner.wipe(); owner.start() },
+		"it restarts alone":              func(owner, backup *node) { backup.kill(); owner.kill(); owner.start() },
+		"it dies":                        func(owner, _ *node) { owner.kill() },
+	} {
+		for outage, fault := range map[string]storeFault{"down": {down: true}, "hung": {hung: true}} {
+			t.Run(name+"/"+outage, func(t *testing.T) {
+				inWorld(t, 2, func(t *testing.T, w *world) {
+					w.during(21*time.Minute, func() {
+						time.Sleep(18 * time.Minute) // Two pages are full.
+						w.store.set(fault)
+						time.Sleep(time.Minute)
+						owner, others := w.owner()
+						fail(owner, others[0])
+						time.Sleep(11 * time.Second)
+						owner, _ = w.owner()
+						require.Len(t, w.readUnstored(owner), 19*30+5)
+						w.store.set(storeFault{})
+					})
+					w.requireWhole("a")
+				})
+			})
+		}
+	}
+}
