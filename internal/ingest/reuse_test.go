@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -33,4 +34,25 @@ func TestNoSegmentTakesAPositionThatAnOutageHasMadeAGap(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASegmentMovesOnFromAReusedPositionThatHasBecomeAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reused proof.Position = 2
+		began := time.Now()
+		p := &pipeline{submit: func(s submitted) error {
+			switch {
+			case s.Source.Position != reused:
+				return nil
+			case time.Since(began) < 15*time.Second:
+				return ingest.ErrNoFunds
+			}
+			return playlist.ErrConflict
+		}}
+		require.ErrorIs(t, play(t, p, 12, 2*time.Second), ingest.ErrNoFunds)
+		moved := p.listed()[reused].Source
+		require.Equal(t, reused+1, moved.Position)
+		require.True(t, moved.Discontinuity)
+		require.Len(t, p.listed(), 8, "all but the four that ended at 8, 10, 12 and 14 s")
+	})
 }

@@ -34,8 +34,9 @@ type broadcaster struct {
 	seed         uint64
 	index        uint64
 
-	// broadcast is nil while off air. Its Next counts up.
+	// broadcast is nil while off air. Its Next counts up, under placing.
 	broadcast *playlist.Broadcast
+	placing   sync.Mutex
 	// lost is the number of a broadcast that the network would not continue.
 	lost atomic.Uint64
 	// refused is the latest segment that was refused before its position was opened.
@@ -105,22 +106,23 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		}
 		return
 	}
+	b.placing.Lock()
 	b.schedule.add(b.broadcast.Next, due)
+	b.placing.Unlock()
 	t := b.capture(e)
 	if !b.Clock.Sleep(ctx, t.captured(1)) {
 		return
 	}
-	// As in the real publisher, the next segment takes the place of a refused one, so that none waits behind it.
-	if r := b.refused.Swap(nil); r != nil && r.Broadcast == b.broadcast.Number && r.Position == b.broadcast.Next-1 {
-		b.broadcast.Next, e.Source.Discontinuity = r.Position, true
-		b.schedule.add(r.Position, due)
-	}
-	e.Placed, e.Source.Broadcast, e.Source.Position = true, b.broadcast.Number, b.broadcast.Next
-	b.broadcast.Next++
+	b.place(e)
 	resend := b.drawResend(ctx)
 	t.fault = b.drawFault()
+	broadcast := b.broadcast
 	b.inFlight.Go(func() {
 		outcome, err := t.play(ctx)
+		if (errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate)) && t.fault == 0 && b.moveOn(broadcast, e) {
+			t.sender.Sign(&e.Source, t.data)
+			outcome, err = t.sendWhole(ctx, t.sender)
+		}
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
@@ -129,6 +131,33 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		}
 		resend(t)
 	})
+}
+
+// place gives a segment its position. As in the real publisher, it takes that of a refused one, so that none waits behind it.
+func (b *broadcaster) place(e *record.Segment) {
+	b.placing.Lock()
+	defer b.placing.Unlock()
+	if r := b.refused.Swap(nil); r != nil && r.Broadcast == b.broadcast.Number && r.Position == b.broadcast.Next-1 {
+		b.broadcast.Next, e.Source.Discontinuity = r.Position, true
+	}
+	b.takeNext(b.broadcast, e)
+}
+
+// moveOn gives a segment whose position was not free the next one, as the real publisher does, unless a later segment has it.
+func (b *broadcaster) moveOn(broadcast *playlist.Broadcast, e *record.Segment) bool {
+	b.placing.Lock()
+	defer b.placing.Unlock()
+	free := broadcast.Next == e.Source.Position+1
+	if free {
+		b.takeNext(broadcast, e)
+	}
+	return free
+}
+
+func (b *broadcaster) takeNext(broadcast *playlist.Broadcast, e *record.Segment) {
+	e.Placed, e.Source.Broadcast, e.Source.Position = true, broadcast.Number, broadcast.Next
+	b.schedule.add(broadcast.Next, e.Due)
+	broadcast.Next++
 }
 
 func (b *broadcaster) finish(e *record.Segment, outcome push.Outcome, err error) {

@@ -84,7 +84,9 @@ func (b *broadcaster) drawResend(ctx context.Context) func(*take) {
 // vanish sends the first half of one more segment, and then nothing. Its connection stays open until the run is over.
 func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 	e := b.next(due)
+	b.placing.Lock()
 	e.Source.Broadcast, e.Source.Position = b.broadcast.Number, b.broadcast.Next
+	b.placing.Unlock()
 	var budget atomic.Int64
 	t := b.capture(e)
 	t.fault, t.sender = record.Vanished, b.spareSender(&http.Transport{DialContext: func(dialing context.Context, network, address string) (net.Conn, error) {

@@ -346,7 +346,7 @@ func (c *Client) aboutHeader(h *proof.Header) *pb.Segment {
 // aboutNominal begins a command about a segment that should end then.
 func (c *Client) aboutNominal(h *proof.Header, part *playlist.UploadPart, end time.Time) (*pb.Command, *pb.Segment) {
 	seg := c.aboutHeader(h)
-	seg.Part = part.Proto()
+	seg.Part, seg.Discontinuity = part.Proto(), h.Discontinuity
 	seg.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
 	return c.command(h.Channel, end.Add(-time.Duration(seg.DurationMs)*time.Millisecond)), seg
 }

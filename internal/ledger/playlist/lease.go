@@ -98,6 +98,16 @@ func (s *slot) disputedElsewhere(gateway uint64) bool {
 	return s.disputer != 0 && s.disputer != gateway
 }
 
+// meetsAnothersGap reports whether a segment was given a refused one's position, which has become a gap without its sender's knowing.
+// Such a segment follows a discontinuity, and is too young to have made the gap. An upload never takes another's position.
+func (ch *channel) meetsAnothersGap(now Time, seg *segment) bool {
+	if !seg.Discontinuity || seg.Part != nil || seg.Broadcast != ch.broadcast.Number || deadlineAt(now, 0, int64(seg.AgeMs)) <= now {
+		return false
+	}
+	source, decided := ch.lookUp(seg.Position)
+	return decided != nil && source == proof.Hash{}
+}
+
 func (ch *channel) lease(now Time, seg *segment, waits bool) Result {
 	if seg.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
