@@ -13,6 +13,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pause"
 )
 
 // This file reports all of a process's RTMP and SRT encoders to the ledger in one call, and gives each standby its answer.
@@ -88,9 +89,10 @@ func (s *Server) stopReports(e *reported) *pb.EncoderReport {
 func (s *Server) runReports() {
 	ticker := time.NewTicker(standby.ReportEvery)
 	defer ticker.Stop()
-	for last := time.Now(); ; last = time.Now() {
-		<-ticker.C
-		reports, running := s.reporter.tick(time.Since(last) >= standby.Pause, s.Publisher)
+	clock := pause.NewClock(standby.Pause)
+	clock.Tick(time.Now())
+	for range ticker.C {
+		reports, running := s.reporter.tick(clock.Tick(time.Now()).Paused(), s.Publisher)
 		if !running {
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -81,14 +82,14 @@ type Controller struct {
 	dearer  []scheduler.Tier
 	dear    map[ticket.Rate]dearCost
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
-	typical    Load
-	observedAt time.Time
-	status     Status
+	typical Load
+	pauses  pause.Clock
+	status  Status
 }
 
 // New returns a controller for a gateway whose listed bytes stay in memory for so long, summed over their holders.
 func New(keep time.Duration) *Controller {
-	c := &Controller{keep: keep, seats: map[string]*seat{}, dear: map[ticket.Rate]dearCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
+	c := &Controller{pauses: pause.NewClock(longestGap), keep: keep, seats: map[string]*seat{}, dear: map[ticket.Rate]dearCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
 	for r := range c.gauges {
 		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)

@@ -53,7 +53,7 @@ const (
 	// ObserveEvery is how often Observe must be called.
 	ObserveEvery = 250 * time.Millisecond
 	// A longer time between two readings is a pause, and counts as no more. A backlog is no cause for a cut during backlogLasts.
-	pause, backlogLasts = time.Second, 6 * time.Second
+	longestGap, backlogLasts = time.Second, 6 * time.Second
 	// A delay stands once it has lasted for standing readings.
 	standing = 5
 	// A refusal or a trim takes effect at the channel's next segment, and so shows in the delay only after takesEffect.
@@ -133,7 +133,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.cutDelay = max(g.cutDelay, r.Delay)
 	}
 	if r.Delay >= g.harmful {
-		g.harmfulFor = min(g.harmfulFor+min(span, pause), g.patience+2*ObserveEvery)
+		g.harmfulFor = min(g.harmfulFor+span, g.patience+2*ObserveEvery)
 	} else {
 		g.harmfulFor = max(g.harmfulFor-ObserveEvery, 0) // A busy process's delay comes and goes.
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/process/pause"
 )
 
 // An estimate moves a little all the time. The demand is over it if it is this many times as much.
@@ -14,11 +16,7 @@ const over = 1.05
 func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share float64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	span := ObserveEvery
-	if !c.observedAt.IsZero() {
-		span = now.Sub(c.observedAt)
-	}
-	c.observedAt = now
+	span := c.pauses.Tick(now)
 	stalled := c.review(now, span)
 
 	slowed := map[*seat]bool{}
@@ -33,7 +31,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		if stalled && !g.late() {
 			g.nextCut = now.Add(backlogLasts)
 		}
-		g.observe(now, span, readings[r], c.taken(r), c.typical[r])
+		g.observe(now, span.Awake, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
 		// A link or a machine that is a little too full takes long to be late.
 		short[r] = (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
@@ -47,9 +45,9 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		switch {
 		case slices.Contains(short[:], true):
 		case slowed[s]:
-			s.calm += min(span, pause) / probeFactor
+			s.calm += span.Awake / probeFactor
 		default:
-			s.calm += min(span, pause)
+			s.calm += span.Awake
 		}
 	}
 	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
@@ -67,16 +65,16 @@ func (c *Controller) taken(r Resource) float64 {
 
 // review forgets channels that have left, puts the rest in order, and counts their costs afresh.
 // It reports whether most segments are being held up, as by a pause or an outage of the ledger, so that a backlog will come.
-func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
+func (c *Controller) review(now time.Time, span pause.Span) (stalled bool) {
 	var sum, known Load
 	var overdue int
 	c.order, c.waiting = c.order[:0], Load{}
 	for name, s := range c.seats {
-		if !s.refused && s.Duration > 0 && now.Sub(s.due) > pause {
+		if !s.refused && s.Duration > 0 && now.Sub(s.due) > longestGap {
 			overdue++
 		}
-		if span > pause {
-			s.due = s.due.Add(min(span, max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
+		if span.Paused() {
+			s.due = s.due.Add(min(span.Total(), max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
 		}
 		switch whole, _ := c.cost(s); {
 		case s.counted() && s.onAir(now):
@@ -107,7 +105,7 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 	for _, s := range c.order {
 		c.count(s, true)
 	}
-	return span > pause || overdue > len(c.order)
+	return span.Paused() || overdue > len(c.order)
 }
 
 // relieve lowers the demand for a resource that is short.

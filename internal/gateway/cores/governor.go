@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/process/pause"
 )
 
 const (
@@ -23,9 +24,10 @@ type sample struct {
 	at  time.Time
 	lag time.Duration
 	// These are running totals, and spare is in seconds.
-	cpu, awake time.Duration
-	spare      float64
-	slept      sleepLog
+	cpu   time.Duration
+	clock pause.Clock
+	spare float64
+	slept sleepLog
 	Use
 }
 
@@ -44,7 +46,7 @@ func (g *Governor) Lag(now time.Time) time.Duration {
 // so that a gateway which wakes reads what has come before it blames anyone.
 func (g *Governor) Awake() time.Duration {
 	if last := g.last.Load(); last != nil {
-		return last.awake + min(time.Since(last.at), 2*sampleEvery)
+		return last.clock.Elapsed(time.Now()).Awake
 	}
 	return 0
 }
@@ -66,14 +68,15 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer echo.Close()
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
-	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), Use: g.Use()}
+	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), clock: pause.NewClock(2 * sampleEvery), Use: g.Use()}
 	last.spare, _ = spareTime()
 	measured := last
 	pace.Repeat(ctx, sampleEvery, func() {
 		sent := time.Now()
 		echo.Wait()
-		s := sample{at: time.Now(), lag: time.Since(sent), cpu: CPUTime(), awake: g.Awake()}
-		s.slept = last.slept.with(last.sleptBy(s.at))
+		s := sample{at: time.Now(), lag: time.Since(sent), cpu: CPUTime(), clock: last.clock}
+		s.clock.Tick(s.at)
+		s.slept = last.slept.with(s.clock.Elapsed(s.at).Slept)
 		if s.Use = last.Use; s.at.Sub(measured.at) >= busyOver {
 			var cores int
 			s.spare, cores = spareTime()

@@ -20,10 +20,6 @@ func (g *Governor) Slept() (total, lately time.Duration) {
 	if last == nil {
 		return 0, 0
 	}
-	total = last.sleptBy(time.Now())
+	total = last.clock.Elapsed(time.Now()).Slept
 	return total, total - last.slept[0]
-}
-
-func (s *sample) sleptBy(now time.Time) time.Duration {
-	return s.slept[len(s.slept)-1] + max(now.Sub(s.at)-2*sampleEvery, 0)
 }

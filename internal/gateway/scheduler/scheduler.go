@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -87,6 +88,7 @@ type Scheduler struct {
 	freshUntil, sweptAt, plannedAt, pumpedAt time.Time
 	// laggedAt is when the gateway last stalled, or read its messages late.
 	laggedAt time.Time
+	pauses   pause.Clock
 	market   work.Market
 
 	known             map[proof.Key]*Worker
@@ -134,6 +136,7 @@ func New(payer Payer, dice rand.Source) *Scheduler {
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
 		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}},
 	}
+	s.pauses = pause.NewClock(ownStallAfter)
 	s.checker = checker{environment: &s.environment, dispatcher: s, counts: &s.Counts}
 	s.payroll = payroll{environment: &s.environment, payer: payer}
 	return s
@@ -182,12 +185,12 @@ func (s *Scheduler) TickInterval() time.Duration {
 // At comes before every event. It takes a stall of the gateway's own out of every worker's time: the
 // whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
 func (s *Scheduler) At(now time.Time) {
-	if pause := now.Sub(s.now); !s.now.IsZero() && pause > ownStallAfter {
-		if s.laggedAt = now; pause > lateAfter {
+	if step := s.pauses.Tick(now); step.Paused() {
+		if s.laggedAt = now; step.Total() > lateAfter {
 			s.wokeAt = now
 		}
 		for _, w := range slices.Concat(s.workers, s.referees) {
-			w.Excuse(pause)
+			w.Excuse(step.Total())
 		}
 	}
 	s.now = now

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
@@ -70,12 +71,16 @@ func TestAWaitForAPositionEnds(t *testing.T) {
 
 func TestANodeBlamesNoGatewayForItsOwnPause(t *testing.T) {
 	heard := time.Now()
-	v := vigil{heard, heard}.extend(heard.Add(time.Minute))
+	clock, now := pause.NewClock(pollInterval+ownPause), heard.Add(time.Minute)
+	clock.Tick(heard)
+	clock.Tick(now)
 	for range leastPatience / pollInterval {
-		v = v.extend(v.until.Add(pollInterval))
-		require.False(t, v.silent(heard, leastPatience))
+		now = now.Add(pollInterval)
+		clock.Tick(now)
+		require.LessOrEqual(t, clock.Watched(heard), leastPatience)
 	}
-	require.True(t, v.extend(v.until.Add(pollInterval)).silent(heard, leastPatience))
+	clock.Tick(now.Add(pollInterval))
+	require.Greater(t, clock.Watched(heard), leastPatience)
 }
 
 // pin keeps a gateway from being taken for gone, however busy the machine is, and returns whether another waits for position 0.

@@ -122,21 +122,6 @@ type gatewayLink struct {
 
 func (l *gatewayLink) grace() time.Duration { return max(time.Duration(l.asked.Load()), l.late.grace) }
 
-// A vigil is a stretch of time for which a node has run without a pause of its own.
-type vigil struct{ since, until time.Time }
-
-func (v vigil) extend(now time.Time) vigil {
-	if now.Sub(v.until) > pollInterval+ownPause {
-		v.since = now
-	}
-	return vigil{v.since, now}
-}
-
-// silent reports whether a gateway that was last heard then has run out of patience.
-func (v vigil) silent(heard time.Time, patience time.Duration) bool {
-	return min(v.until.Sub(heard), v.until.Sub(v.since)) > patience
-}
-
 // gone reports whether each of a gateway's links has closed, or has been silent for longer than the gateway asked.
 // Its workers may have been paid by then, but only the gateway that lists a segment charges for it.
 func (s *Server) gone(clock uint64) bool {
@@ -145,7 +130,7 @@ func (s *Server) gone(clock uint64) bool {
 	links := s.byClock[clock]
 	if len(links) == 0 {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
-	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l) }) {
+	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.givesUp(l) }) {
 		return false
 	}
 	if l := links[0]; !l.conn.Heard().Equal(l.mourned) {
@@ -155,8 +140,9 @@ func (s *Server) gone(clock uint64) bool {
 	return true
 }
 
-func (v vigil) givesUp(l *gatewayLink) bool {
-	silent := func() bool { return v.silent(l.conn.Heard(), leastPatience+l.grace()) }
+// givesUp counts only the silence that this node has been there to hear.
+func (s *Server) givesUp(l *gatewayLink) bool {
+	silent := func() bool { return s.pauses.Watched(l.conn.Heard()) > leastPatience+l.grace() }
 	// What is unread now, or was read meanwhile, ends the silence.
 	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pause"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/version"
@@ -62,14 +63,14 @@ type Server struct {
 	links map[*transport.Conn]*gatewayLink
 	// byClock has each gateway's links. It can have several: by two addresses, or an old one that has not been seen to close.
 	byClock map[uint64][]*gatewayLink
-	vigil   vigil
+	pauses  pause.Clock
 }
 
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		Told: func(playlist.Told) {},
-		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
+		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	s.ActiveVersion = func() uint32 { return version.Oldest }
@@ -140,8 +141,8 @@ func (s *Server) Run(ctx context.Context) error {
 		b := s.heartbeat()
 		s.mu.Lock()
 		// A follower that seldom asks for echoes cannot tell how long a gateway has been silent.
-		if s.vigil = s.vigil.extend(time.Now()); interval > heartbeatInterval {
-			s.vigil.since = s.vigil.until
+		if s.pauses.Tick(time.Now()); interval > heartbeatInterval {
+			s.pauses.Interrupt()
 		}
 		s.mu.Unlock()
 		for i, g := range s.groups {
