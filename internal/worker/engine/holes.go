@@ -290,7 +290,7 @@ func (s *search) decode(ctx context.Context, hashed, others []string, talk func(
 	concealed, complaint := proc.complaint(true)
 	if concealed {
 		complaint = damage("its decoder reports damage")
-	} else if bytes.Contains(proc.log, []byte("Changing video frame properties")) {
+	} else if bytes.Contains(proc.log.text, []byte("Changing video frame properties")) {
 		// Such a source is refused, unless ffmpeg reads its headers otherwise than Tombola does.
 		complaint = damage("its picture changes inside the segment")
 	}

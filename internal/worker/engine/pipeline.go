@@ -29,7 +29,8 @@ type pipeline struct {
 	// These count the writes that were queued, that were sent to the decoder, and that it has taken in.
 	written, sent, read int
 	processes           []*process
-	frames              [][]mpegts.Frame
+	// frames has each rendition's that may be used, and withheld those that were read after them.
+	frames, withheld [][]mpegts.Frame
 	// finished says that all of the processes have, by their own word, and ended that they have exited.
 	finished, ended bool
 	err             error
@@ -39,7 +40,8 @@ type pipeline struct {
 
 // run starts a process for each stage. It calls wake soon after input has been read or frames have come out, and when all have exited.
 func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
-	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
+	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{})}
+	p.frames, p.withheld = make([][]mpegts.Frame, len(limits)), make([][]mpegts.Frame, len(limits))
 	ctx, p.kill = context.WithCancelCause(ctx)
 	go func() {
 		ctx, cancel := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
@@ -97,7 +99,7 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 	})
 	sound := true
 	for _, proc := range processes {
-		p.collect(streams, processes[0], proc.finished)
+		p.collect(ctx, streams, processes, proc.finished)
 		sound = sound && proc.sound
 	}
 	if sound && ctx.Err() == nil {
@@ -165,7 +167,7 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 
 // collect reads the outputs from time to time, and once more when a process has finished.
 // To be woken for each frame of each rendition took a twentieth of a worker's CPU.
-func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}) {
+func (p *pipeline) collect(ctx context.Context, streams []*stream, processes []*process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for every, running := usualLook, true; running; {
@@ -179,12 +181,13 @@ func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan 
 			if news = news || len(frames) > 0; bytes >= floodBytes {
 				every = floodedLook
 			}
-			p.mu.Lock()
-			p.frames[s.rendition] = append(p.frames[s.rendition], frames...)
-			p.mu.Unlock()
+			p.withheld[s.rendition] = append(p.withheld[s.rendition], frames...)
+		}
+		if news || !running {
+			p.releaseFrames(ctx, processes)
 		}
 		p.mu.Lock()
-		if p.read < p.sent && allRead(decoder.stdin) {
+		if p.read < p.sent && allRead(processes[0].stdin) {
 			p.read, news = p.sent, true
 		}
 		if !p.paused && (p.closed || p.awaited || p.partDue) {
@@ -194,6 +197,21 @@ func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan 
 		if news && running {
 			p.wake()
 		}
+	}
+}
+
+// releaseFrames passes on the frames that have been read, unless something that happened before they were written will fail the run.
+// Parts are signed as their frames come, so it is too late to find that at the run's end.
+func (p *pipeline) releaseFrames(ctx context.Context, processes []*process) {
+	for i, proc := range processes {
+		if !proc.trusted(i == 0) || ctx.Err() != nil {
+			return
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, frames := range p.withheld {
+		p.frames[i], p.withheld[i] = append(p.frames[i], frames...), nil
 	}
 }
 

@@ -1,13 +1,10 @@
 package engine
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
-	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -18,7 +15,6 @@ import (
 
 const (
 	firstOutputFD = 3
-	maxLogBytes   = 1 << 20
 
 	// A shell exits so if it may not run a program, and the loader if it cannot open a library.
 	exitNotAllowed, exitNotLoaded = 126, 127
@@ -39,10 +35,10 @@ func (f *ffmpeg) environment() []string {
 type process struct {
 	pid   int
 	stdin *os.File
+	log   *processLog
 	// It has finished when it says that it has written all, with no complaint, or else when it has exited. To free its memory takes 20 ms more.
 	finished, exited chan struct{}
 	// These may be read once it has exited, and sound once it has finished. That says that it did so by its own word.
-	log   []byte
 	exit  error
 	sound bool
 	// spent is the most CPU time that it has been seen to have had.
@@ -73,7 +69,8 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra, f.preload), theirs[count], theirs[count+1]
 	cmd.Env, cmd.SysProcAttr = append(f.environment(), preloadSetting(firstOutputFD+count+len(extra), len(f.preload))), childAttributes()
 	p, started := &process{stdin: ours[count+1], finished: make(chan struct{}), exited: make(chan struct{})}, make(chan error)
-	go p.live(f, cmd, ours[count], kill, started)
+	p.log = newProcessLog(ours[count], kill, p.finishSoundly)
+	go p.live(f, cmd, ours[count], started)
 	if err := <-started; err != nil {
 		closeAll(ours)
 		return nil, nil, err
@@ -119,7 +116,7 @@ func closeAll(files []*os.File) {
 	}
 }
 
-func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc, started chan<- error) {
+func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, started chan<- error) {
 	// The child is killed when the thread that started it ends, so that thread must outlive it.
 	// It stays locked, so that it ends with this function: no other goroutine may run in its sandbox.
 	runtime.LockOSThread()
@@ -137,11 +134,8 @@ func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.Canc
 	}
 	p.pid = cmd.Process.Pid
 	started <- nil
-	if p.readLog(io.LimitReader(log, maxLogBytes+1), kill); len(p.log) > maxLogBytes {
-		kill(fmt.Errorf("%w: ffmpeg wrote more than %d bytes of errors for it", ErrBadSource, maxLogBytes))
-	}
+	p.log.follow()
 	log.Close()
-	p.log = reportLines.ReplaceAll(p.log, nil)
 	if p.exit = cmd.Wait(); cmd.ProcessState != nil {
 		p.note(cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime())
 	}
@@ -153,27 +147,10 @@ func (p *process) live(f *ffmpeg, cmd *exec.Cmd, log *os.File, kill context.Canc
 	}
 }
 
-// readLog returns at the log's end. Before that, it may find that the process has finished.
-// A run that lacks memory is ended at once: it would go on with wrong pictures, and its parts are signed as they come.
-func (p *process) readLog(log io.Reader, kill context.CancelCauseFunc) {
-	for buffer, judged := make([]byte, 4096), 0; ; {
-		n, err := log.Read(buffer)
-		if p.log = append(p.log, buffer[:n]...); err != nil {
-			return
-		}
-		newLines := p.log[judged : bytes.LastIndexByte(p.log, '\n')+1]
-		judged += len(newLines)
-		for _, line := range complaints(newLines) {
-			if shortageLine.Match(line) {
-				kill(fmt.Errorf("ffmpeg reported an error: %.200q", line))
-			}
-		}
-		if !p.sound && bytes.HasSuffix(p.log, []byte(lastReportLine)) && len(complaints(reportLines.ReplaceAll(p.log, nil))) == 0 {
-			p.note(cpuTime(p.pid))
-			p.sound = true
-			close(p.finished)
-		}
-	}
+func (p *process) finishSoundly() {
+	p.note(cpuTime(p.pid))
+	p.sound = true
+	close(p.finished)
 }
 
 func (p *process) pause(paused bool) {
@@ -199,43 +176,28 @@ func (p *process) note(spent time.Duration) {
 	}
 }
 
-const lastReportLine = "progress=end\n"
-
-var (
-	// A report of progress is written at once, and may fall inside another thread's line.
-	reportLines = regexp.MustCompile(`frame=\d+\n(\w+=.*\n)*?progress=\w+\n`)
-	decoderLine = regexp.MustCompile(`\[(h264|hevc|NULL|extract_extradata) @|while decoding|corrupt decoded frame|Invalid data found`)
-	// shortageLine is about the machine, whatever else the decoder made of it.
-	shortageLine = regexp.MustCompile(`(?i)allocat|out of memory|get_buffer\(\) failed`)
-	// harmlessLine is about something that no picture depends on. A source that begins with an open group of pictures drops references that it never had.
-	harmlessLine = regexp.MustCompile(`mmco: unref short failure|Last message repeated|^If you want to help|\bSEI\b|\bVUI\b`)
-)
-
-func complaints(log []byte) (lines [][]byte) {
-	for line := range bytes.Lines(log) {
-		// A decoder that has concealed whole slices says so only in a warning.
-		warning := bytes.Contains(line, []byte("[warning]")) && !bytes.Contains(line, []byte("corrupt decoded frame"))
-		if line = bytes.TrimSpace(line); len(line) > 0 && !warning && !harmlessLine.Match(line) {
-			lines = append(lines, line)
+// trusted reports whether the pictures that have been read so far may be used before the process has ended.
+func (p *process) trusted(decodes bool) bool {
+	select {
+	case <-p.exited:
+		if p.exit != nil {
+			return false // An encoder may have had half a picture from it.
 		}
+	default:
 	}
-	return lines
+	return !p.log.catchUp().faulty(decodes)
 }
 
-// complaint reads the log, since ffmpeg conceals damage and still exits with 0. Only the decoder can fault the source.
+// complaint is for a process that has exited. It reads the log, since ffmpeg conceals damage and still exits with 0.
 func (p *process) complaint(decodes bool) (concealed bool, err error) {
-	var first []byte
-	if lines := complaints(p.log); len(lines) > 0 {
-		first, concealed = lines[0][:min(len(lines[0]), 200)], decodes && slices.ContainsFunc(lines, decoderLine.Match)
-	}
-	concealed = concealed && !shortageLine.Match(p.log)
+	found := p.log.catchUp()
 	switch {
-	case concealed && p.exit != nil:
-		return false, fmt.Errorf("%w: it cannot be decoded: %q", ErrBadSource, first)
+	case p.exit != nil && found.concealed(decodes):
+		return false, fmt.Errorf("%w: it cannot be decoded: %q", ErrBadSource, found.first)
 	case p.exit != nil:
-		return false, fmt.Errorf("ffmpeg failed: %w: %q", p.exit, first)
-	case first != nil && !concealed:
-		return false, fmt.Errorf("ffmpeg reported an error: %q", first)
+		return false, fmt.Errorf("ffmpeg failed: %w: %q", p.exit, found.first)
+	case found.faulty(decodes):
+		return false, fmt.Errorf("ffmpeg reported an error: %q", found.first)
 	}
-	return concealed, nil
+	return found.concealed(decodes), nil
 }

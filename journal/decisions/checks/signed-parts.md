@@ -43,7 +43,7 @@ The wrong guess behind it was that released output is as safe to sign as finishe
 |---|---|
 | ffmpeg is replaced as it starts. That was noticed only at the run's end | The engine looks again at the first picture |
 | ffmpeg gets SIGTERM, and flushes its pictures out of turn before it exits | On Linux it starts with such signals blocked |
-| The decoder lacks memory, and conceals that | The run is killed at that line of its log. The log and the pictures come by different pipes, so this narrows the race. Workers already refuse machines where allocations fail |
+| The decoder lacks memory, and conceals that | The log and the pictures come by different pipes, so killing the run at that line only narrowed a race. But ffmpeg writes the line first. Whoever reads pictures now empties every log's pipe before it passes them on, and judges the logs as at the run's end. That is one more `read` for each process |
 | A mark was encoded as a `Source`, which leaves out the frame rate if it has no time. The referee would have used another recipe | A mark has every field |
 
 ## What each change gains
