@@ -31,6 +31,7 @@ type follower struct {
 	// base is where the playlist last came from, and gaps has the URIs of the gaps that were found empty.
 	base   *url.URL
 	gaps   map[string]bool
+	parts  map[listedPart]*passedPart
 	result *Rendition
 	// next is the first position not yet looked at, once started is set.
 	next    proof.Position
@@ -38,10 +39,13 @@ type follower struct {
 }
 
 func (f *follower) follow(ctx context.Context) error {
-	f.gaps = map[string]bool{}
+	f.gaps, f.parts = map[string]bool{}, map[listedPart]*passedPart{}
 	for progress := time.Now(); ; {
 		media, err := f.reload(ctx)
 		if err != nil {
+			return err
+		}
+		if err := f.checkAllParts(ctx, media); err != nil {
 			return err
 		}
 		before := len(f.result.Segments)
@@ -85,7 +89,11 @@ func (f *follower) reload(ctx context.Context) (*m3u8.Media, error) {
 	} else if err := media.Unmarshal(text); err != nil {
 		return nil, fmt.Errorf("%s is not a playlist: %w", f.playlist, err)
 	}
-	return &media, checkLines(f.playlist, text, mediaLines, len(media.Segments))
+	allowed := mediaLines
+	if strings.HasSuffix(f.playlist.Path, ".ll.m3u8") {
+		allowed = lowLatencyLines
+	}
+	return &media, checkLines(f.playlist, text, allowed, len(media.Segments))
 }
 
 func (f *follower) checkNew(ctx context.Context, media *m3u8.Media) error {
@@ -103,7 +111,7 @@ func (f *follower) checkNew(ctx context.Context, media *m3u8.Media) error {
 			if f.next = position + 1; listed.Gap {
 				f.result.Gaps++
 			} else {
-				err = f.check(ctx, media, position, listed.URI)
+				err = f.check(ctx, media, position, listed)
 			}
 		}
 		if err != nil {
@@ -139,8 +147,8 @@ func newest(segments []*m3u8.MediaSegment, n int) int {
 	return 0
 }
 
-func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.Position, uri string) error {
-	u, err := resolve(f.base, uri)
+func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.Position, listed *m3u8.MediaSegment) error {
+	u, err := resolve(f.base, listed.URI)
 	if err != nil {
 		return err
 	}
@@ -166,6 +174,9 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 		if signed.Hash = origin.Hash; p.Verify(f.Network, signed) == nil {
 			return fmt.Errorf("%w: %s", err, identify(got.Hash, p, media))
 		}
+		return err
+	}
+	if err := f.matchParts(position, listed.Parts, segment.body); err != nil {
 		return err
 	}
 	s := Segment{

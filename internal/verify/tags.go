@@ -9,7 +9,8 @@ import (
 
 // A playlist is not signed, and many tags make a player fetch or decode other bytes than those checked. So only what a gateway writes is let by.
 const (
-	anyLine = `|#EXTM3U|#EXT-X-VERSION:\d+|[\w./?&=%:~+-]{1,1000}`
+	anyLine    = `|#EXTM3U|#EXT-X-VERSION:\d+|` + uriPattern
+	uriPattern = `[\w./?&=%:~+-]{1,1000}`
 	// Captions are inside the video, so their EXT-X-MEDIA has no URI.
 	indexLine = `#EXT-X-INDEPENDENT-SEGMENTS` +
 		`|#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS(,(GROUP-ID|NAME|LANGUAGE|INSTREAM-ID|AUTOSELECT)=` + attributeValue + `)+` +
@@ -17,11 +18,15 @@ const (
 	attributeValue = `([\w.]+|"[\w.,+-]*")`
 	mediaLine      = `#EXT-X-(TARGETDURATION|MEDIA-SEQUENCE|DISCONTINUITY-SEQUENCE):\d+|#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES` +
 		`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,`
+	partLine = `|#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=[\d.]+|#EXT-X-PART-INF:PART-TARGET=[\d.]+` +
+		`|#EXT-X-PART:DURATION=[\d.]+,URI="` + uriPattern + `"(,INDEPENDENT=YES|,GAP=YES)?|#EXT-X-PRELOAD-HINT:TYPE=PART,URI="` + uriPattern + `"` +
+		`|#EXT-X-RENDITION-REPORT:URI="` + uriPattern + `",LAST-MSN=\d+(,LAST-PART=\d+)?`
 )
 
 var (
-	indexLines = regexp.MustCompile(`^(` + indexLine + anyLine + `)$`)
-	mediaLines = regexp.MustCompile(`^(` + mediaLine + anyLine + `)$`)
+	indexLines      = regexp.MustCompile(`^(` + indexLine + anyLine + `)$`)
+	mediaLines      = regexp.MustCompile(`^(` + mediaLine + anyLine + `)$`)
+	lowLatencyLines = regexp.MustCompile(`^(` + mediaLine + partLine + anyLine + `)$`)
 )
 
 // checkLines refuses a playlist with a line that is not allowed, or with more URIs than the parser found in it.

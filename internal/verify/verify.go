@@ -43,6 +43,8 @@ type Rendition struct {
 	Name     string    `json:"name"`
 	Segments []Segment `json:"segments"`
 	Gaps     int       `json:"gaps"`
+	// Parts counts those of a low-latency playlist that passed.
+	Parts int `json:"parts,omitempty"`
 }
 
 // A Segment is one that passed, and who vouched for it.
@@ -88,6 +90,9 @@ func (r Report) String() string {
 			}
 			b.WriteByte('\n')
 		}
+		if rendition.Parts > 0 {
+			fmt.Fprintf(&b, "ok  %s %s  parts: %d\n", r.Channel, rendition.Name, rendition.Parts)
+		}
 		if rendition.Gaps > 0 {
 			fmt.Fprintf(&b, "--  %s %s  gaps: %d\n", r.Channel, rendition.Name, rendition.Gaps)
 		}
@@ -95,7 +100,7 @@ func (r Report) String() string {
 	return b.String()
 }
 
-// Run checks the newest segments of each rendition, and waits for more if there are too few.
+// Run checks the newest segments of each rendition, and waits for more if there are too few. It checks every part that is listed meanwhile.
 // Its error names the first segment that fails, and why.
 func Run(ctx context.Context, opts Options) (Report, error) {
 	if opts.Segments < 1 {
@@ -117,7 +122,8 @@ func Run(ctx context.Context, opts Options) (Report, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	for i, u := range playlists {
 		f := follower{Options: opts, channel: report.Channel, playlist: u, result: &report.Renditions[i]}
-		f.result.Name, f.forChromium = strings.CutSuffix(strings.TrimSuffix(path.Base(u.Path), ".m3u8"), ".chromium")
+		name := strings.TrimSuffix(strings.TrimSuffix(path.Base(u.Path), ".m3u8"), ".ll")
+		f.result.Name, f.forChromium = strings.CutSuffix(name, ".chromium")
 		group.Go(func() error { return f.follow(ctx) })
 	}
 	if err = group.Wait(); err == nil {

@@ -27,6 +27,7 @@ var signers = prooftest.NewSigners()
 // the first three, and the rest once a reader waits.
 type broadcast struct {
 	entries []playlist.Entry
+	parts   []playlist.Part
 	blobs   map[proof.Hash][]byte
 	awaited atomic.Bool
 }
@@ -35,16 +36,20 @@ func output(position proof.Position, rendition string) []byte {
 	return fmt.Appendf(nil, "segment %d in %s", position, rendition)
 }
 
+func (b *broadcast) keep(data []byte) proof.Hash {
+	b.blobs[proof.Sum(data)] = data
+	return proof.Sum(data)
+}
+
 func newBroadcast() *broadcast {
 	b := &broadcast{blobs: map[proof.Hash][]byte{}}
-	keep := func(data []byte) proof.Hash { b.blobs[proof.Sum(data)] = data; return proof.Sum(data) }
 	for position := proof.Position(10); position < 20; position++ {
 		e := playlist.Entry{Position: position, DurationMs: 2000}
 		if high, low := output(position, "720p"), output(position, "480p"); position != 14 {
-			e.Proof = keep(canon.Marshal(signers.Prove("news", position, false, high, low)))
+			e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, high, low)))
 			e.Renditions = []playlist.Rendition{
-				{Name: "720p", Hash: keep(high), Width: 1280, Height: 720, Codecs: "avc1.64001f"},
-				{Name: "480p", Hash: keep(low), Width: 854, Height: 480, Codecs: "avc1.64001e"},
+				{Name: "720p", Hash: b.keep(high), Width: 1280, Height: 720, Codecs: "avc1.64001f"},
+				{Name: "480p", Hash: b.keep(low), Width: 854, Height: 480, Codecs: "avc1.64001e"},
 			}
 		}
 		b.entries = append(b.entries, e)
@@ -53,7 +58,7 @@ func newBroadcast() *broadcast {
 }
 
 func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
-	view := &playlist.View{First: 10, Entries: b.entries[:3], Ladder: proof.DefaultLadder()}
+	view := &playlist.View{First: 10, Entries: b.entries[:3], Parts: b.parts, Ladder: proof.DefaultLadder()}
 	if wait != nil {
 		b.awaited.Store(true)
 	}
@@ -63,19 +68,20 @@ func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*pl
 	return view, nil
 }
 
-func (b *broadcast) Lend(_ context.Context, _ string, _ *playlist.Entry, hash proof.Hash, _ func()) ([]byte, func(), error) {
-	return b.blobs[hash], func() {}, nil
+func (b *broadcast) LendEntry(_ context.Context, _ string, _ *playlist.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
+	return [][]byte{b.blobs[hash]}, func() {}, nil
 }
 
 // A cdn may change what it passes on. fetch gets another path from the gateway.
 type cdn func(path string, body []byte, fetch func(path string) []byte) []byte
 
-func serve(t *testing.T, alter cdn) string {
-	b := newBroadcast()
+func serve(t *testing.T, alter cdn) string { return newBroadcast().serve(t, alter) }
+
+func (b *broadcast) serve(t *testing.T, alter cdn) string {
 	gateway := http.Handler(&viewers.Router{
 		Routes: map[string]viewers.Route{"hls": &hls.Handler{
 			Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Clock: func(string) playlist.Time { return 0 },
-			SeenElsewhere: func(context.Context, string, proof.Position) (*playlist.View, playlist.Time) { return nil, 0 },
+			SeenElsewhere: func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 },
 		}},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn:      func(*http.Request, string, int) error { return nil },
@@ -145,22 +151,24 @@ func TestWaitsForMoreAndSkipsGaps(t *testing.T) {
 	require.Equal(t, 1, report.Renditions[0].Gaps)
 }
 
+func swap(match, with string) cdn {
+	return func(path string, body []byte, fetch func(string) []byte) []byte {
+		if strings.Contains(path, match) {
+			return fetch(with)
+		}
+		return body
+	}
+}
+
+func replace(from, to string) cdn {
+	return func(_ string, body []byte, _ func(string) []byte) []byte {
+		return bytes.ReplaceAll(body, []byte(from), []byte(to))
+	}
+}
+
 func TestNamesWhatIsWrong(t *testing.T) {
 	elsewhere := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("followed a playlist to another host") }))
 	t.Cleanup(elsewhere.Close)
-	swap := func(match, with string) cdn {
-		return func(path string, body []byte, fetch func(string) []byte) []byte {
-			if strings.Contains(path, match) {
-				return fetch(with)
-			}
-			return body
-		}
-	}
-	replace := func(from, to string) cdn {
-		return func(_ string, body []byte, _ func(string) []byte) []byte {
-			return bytes.ReplaceAll(body, []byte(from), []byte(to))
-		}
-	}
 	uri := func(position proof.Position, rendition string) string {
 		return fmt.Sprintf("%s/%d-%s.ts", rendition, position, proof.Sum(output(position, rendition)))
 	}

@@ -27,6 +27,7 @@ type form int
 const (
 	standard form = iota
 	chromium
+	lowLatency
 	forms
 )
 
@@ -53,14 +54,14 @@ func cutForm(name string) (string, form) {
 	if name, ok := strings.CutSuffix(name, chromiumSuffix); ok {
 		return name, chromium
 	}
+	if name, ok := strings.CutSuffix(name, lowLatencySuffix); ok {
+		return name, lowLatency
+	}
 	return name, standard
 }
 
 func (f form) suffix() string {
-	if f == chromium {
-		return chromiumSuffix
-	}
-	return ""
+	return [forms]string{chromium: chromiumSuffix, lowLatency: lowLatencySuffix}[f]
 }
 
 // appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
@@ -71,8 +72,7 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte 
 			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
 		}
 	}
-	entry.Time, entry.Discontinuity = 0, entry.Discontinuity || find(&entry, rendition) == nil
-	return appendSegment(b, &entry, rendition, url.PathEscape(rendition))
+	return appendSegment(appendStart(b, entry.Discontinuity || find(&entry, rendition) == nil, 0), &entry, rendition, url.PathEscape(rendition))
 }
 
 // awaitMore returns a page that lists more than p, or p once the channel has ended or is late.
@@ -80,7 +80,7 @@ func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page 
 	if endsInBurst(p.view.Entries) && len(p.view.Entries) >= playlist.MinEntries {
 		return p // It has enough to fetch, and fails if a reload brings more than three segments.
 	}
-	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, new(p.view.Next()))
+	view, err := h.readWithin(ctx, time.Until(p.since.Add(lateAfter)), channel, segmentAt(p.view.Next()))
 	if err != nil {
 		return p
 	}

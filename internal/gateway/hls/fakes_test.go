@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
@@ -38,7 +39,7 @@ func newOrigin() *origin {
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
-	o.route.SeenElsewhere = func(context.Context, string, proof.Position) (*playlist.View, playlist.Time) { return nil, 0 }
+	o.route.SeenElsewhere = func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 }
 	o.route.Clock = func(string) playlist.Time { return o.clock }
 	o.handler = &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": o.route},
@@ -61,6 +62,14 @@ func (o *origin) show(view playlist.View) {
 }
 
 func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
+	return o.readUntil(ctx, func(view *playlist.View) bool { return wait == nil || *wait < view.Next() })
+}
+
+func (o *origin) ReadPart(ctx context.Context, _ string, position proof.Position, index int) (*playlist.View, error) {
+	return o.readUntil(ctx, func(view *playlist.View) bool { return position < view.Next() || view.HasPart(position, index) })
+}
+
+func (o *origin) readUntil(ctx context.Context, enough func(*playlist.View) bool) (*playlist.View, error) {
 	for again := false; ; again = true {
 		o.mu.Lock()
 		view, changed, err := o.view, o.changed, o.err
@@ -73,7 +82,7 @@ func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*pla
 			return nil, err
 		case view == nil:
 			return nil, playlist.ErrUnknownChannel
-		case wait == nil || view.Ended || *wait < view.Next():
+		case view.Ended || enough(view):
 			return view, nil
 		}
 		select {
@@ -84,10 +93,18 @@ func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*pla
 	}
 }
 
-func (o *origin) Lend(_ context.Context, _ string, entry *playlist.Entry, hash proof.Hash, _ func()) ([]byte, func(), error) {
-	if data, ok := o.blobs[hash]; ok && entry.Holders[0] == "g1" {
+func (o *origin) LendEntry(_ context.Context, _ string, entry *playlist.Entry, hash proof.Hash, _ func()) ([][]byte, func(), error) {
+	return o.lend(hash, entry.Holders)
+}
+
+func (o *origin) LendPart(_ context.Context, _ string, part *playlist.Part, r *playlist.PartRendition, _ func()) ([][]byte, func(), error) {
+	return o.lend(r.Hash, part.Holders)
+}
+
+func (o *origin) lend(hash proof.Hash, holders [2]string) ([][]byte, func(), error) {
+	if data, ok := o.blobs[hash]; ok && holders[0] == "g1" {
 		o.lent++
-		return data, func() { o.lent-- }, nil
+		return slices.Collect(slices.Chunk(data, 300)), func() { o.lent-- }, nil
 	}
 	return nil, nil, errors.New("no holder")
 }

@@ -1,11 +1,10 @@
-// Package hls serves playlists, segments and proofs to viewers and CDNs.
+// Package hls serves playlists, segments, parts and proofs to viewers and CDNs.
 package hls
 
 import (
 	"context"
 	"errors"
 	"path"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -26,18 +25,13 @@ const (
 	readLimit = 3 * time.Second
 	// After a blocking reload in vain, a read that is done in recheckLimit shows that the channel is late, and not the gateway.
 	recheckLimit = 100 * time.Millisecond
-	// proofBytes is about the size of a proof, which no entry has.
-	proofBytes = 2 << 10
 )
 
 // Playlists reads a channel's current view. With wait, it blocks until that position is in it, or the broadcast has ended.
 type Playlists interface {
 	Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error)
-}
-
-// Bytes lends what a playlist entry names, until done is called. Before then it may call cut, to have it back.
-type Bytes interface {
-	Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error)
+	// ReadPart also returns once that part of the position is in it.
+	ReadPart(ctx context.Context, channel string, position proof.Position, index int) (*playlist.View, error)
 }
 
 // A Handler is the route for /hls/.
@@ -50,8 +44,8 @@ type Handler struct {
 	AwaitGroup func(ctx context.Context, channel string) bool
 	// MaxHeld is how many requests may wait so.
 	MaxHeld int
-	// SeenElsewhere returns another gateway's LastSeen if that has the position, or else nil.
-	SeenElsewhere func(ctx context.Context, channel string, position proof.Position) (*playlist.View, playlist.Time)
+	// SeenElsewhere returns another gateway's LastSeen if that reaches a point, or else nil.
+	SeenElsewhere func(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, playlist.Time)
 	// Clock reads the clock of a channel's playlist group.
 	Clock func(channel string) playlist.Time
 
@@ -67,7 +61,7 @@ func (h *Handler) Subject(ctx context.Context, name string) (viewers.Subject, er
 	return viewers.Subject{Channel: name}, nil
 }
 
-// Serve sends a playlist, a segment or a proof.
+// Serve sends a playlist, a segment, a part or a proof.
 func (h *Handler) Serve(r *viewers.Request) error {
 	extension := path.Ext(r.File)
 	name := strings.TrimSuffix(r.File, extension)
@@ -75,15 +69,15 @@ func (h *Handler) Serve(r *viewers.Request) error {
 	case ".m3u8":
 		return h.servePlaylist(r, r.Name, name)
 	case ".ts":
-		return h.serveSegment(r, r.Name, name)
+		return h.serveVideo(r, name)
 	case ".proof":
-		return h.serveProof(r, r.Name, name)
+		return h.serveProof(r, name)
 	}
 	return viewers.ErrNoFile
 }
 
 // read returns the channel's page as of some moment after the call.
-func (h *Handler) read(ctx context.Context, channel string, wait *proof.Position) (*page, error) {
+func (h *Handler) read(ctx context.Context, channel string, wait *target) (*page, error) {
 	limit := readLimit
 	if wait != nil {
 		limit = blockLimit
@@ -101,16 +95,16 @@ func (h *Handler) read(ctx context.Context, channel string, wait *proof.Position
 		return nil, viewers.ErrNotCurrent
 	}
 	p := h.pages.of(channel, view, h.Clock(channel))
-	if wait != nil && !p.satisfies(*wait) {
+	if wait != nil && !answers(view, *wait) {
 		return nil, errLate
 	}
 	return p, nil
 }
 
-func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *proof.Position) (*playlist.View, error) {
+func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *target) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return h.Playlists.Read(ctx, channel, wait)
+	return h.await(ctx, channel, wait)
 }
 
 func (h *Handler) servePlaylist(r *viewers.Request, channel, name string) error {
@@ -118,9 +112,11 @@ func (h *Handler) servePlaylist(r *viewers.Request, channel, name string) error 
 	if name != "index" {
 		return h.serveMedia(r, channel, name, form)
 	}
-	if form == standard {
+	if form != chromium {
 		r.ResponseHeader()["Vary"] = formHeader
-		form = formFor(r.Request)
+	}
+	if formFor(r.Request) == chromium {
+		form = chromium
 	}
 	return h.serveMultivariant(r, channel, form)
 }
@@ -129,7 +125,7 @@ func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form for
 	p, err := h.readThroughOutage(r.Context(), channel)
 	if err == nil && p.seenBy(r).multivariant[form]() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
-		p, err = h.read(r.Context(), channel, new(p.view.Next()))
+		p, err = h.read(r.Context(), channel, segmentAt(p.view.Next()))
 	}
 	if err != nil {
 		return err
@@ -146,32 +142,18 @@ func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form for
 }
 
 func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form form) error {
-	wait, err := blockingPosition(r.URL.RawQuery)
+	wait, err := blockingTarget(r.URL.RawQuery, form)
 	if err != nil {
 		return err
 	}
-	// A page seen earlier can show that a wait is not too far ahead, which saves the usual request one read.
-	p := h.pages.last(channel)
-	current := wait == nil || p == nil || !p.mayWait(*wait) || p.rung(rendition) < 0
-	if wait == nil {
-		if p, err = h.readThroughOutage(r.Context(), channel); err == nil && form == chromium {
-			p = h.awaitMore(r.Context(), channel, p)
-		}
-	} else if current {
-		if p, err = h.read(r.Context(), channel, nil); errors.Is(err, errOffAir) {
-			pace.Sleep(r.Context(), briefLimit) // Its reader is ready to wait, and would ask again at once.
-		}
+	var p *page
+	if wait != nil {
+		p, err = h.readBlocking(r.Context(), channel, rendition, *wait)
+	} else if p, err = h.readThroughOutage(r.Context(), channel); err == nil && form == chromium {
+		p = h.awaitMore(r.Context(), channel, p)
 	}
 	if err != nil {
 		return err
-	}
-	if wait != nil && p.rung(rendition) >= 0 && (!current || !p.satisfies(*wait)) {
-		if !p.mayWait(*wait) {
-			return errTooFarAhead
-		}
-		if p, err = h.read(r.Context(), channel, wait); err != nil {
-			return err
-		}
 	}
 	rung := p.rung(rendition)
 	if rung < 0 {
@@ -187,62 +169,21 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	return r.Send(p.answer(kind, p.media[form][rung]()))
 }
 
-func (h *Handler) serveSegment(r *viewers.Request, channel, name string) error {
-	rendition, name, _ := strings.Cut(name, "/")
-	number, digest, _ := strings.Cut(name, "-")
-	var hash proof.Hash
-	if hash.UnmarshalText([]byte(digest)) != nil {
-		return viewers.ErrNoFile
+// readBlocking returns a current page that answers a blocking reload, or that has no such rendition.
+func (h *Handler) readBlocking(ctx context.Context, channel, rendition string, wait target) (*page, error) {
+	// A page seen earlier can show that a wait is not too far ahead, which saves the usual request one read.
+	if p := h.pages.last(channel); p != nil && p.mayWait(wait.position) && p.rung(rendition) >= 0 {
+		return h.read(ctx, channel, &wait)
 	}
-	entry, err := h.entry(r.Context(), channel, number)
-	if err != nil {
-		return err
-	}
-	listed := find(entry, rendition)
-	if listed == nil || listed.Hash != hash {
-		return errNoSegment
-	}
-	return h.serveBlob(r, viewers.Segment, channel, entry, hash, int(listed.Bytes))
-}
-
-func (h *Handler) serveProof(r *viewers.Request, channel, number string) error {
-	entry, err := h.entry(r.Context(), channel, number)
-	if err != nil {
-		return err
-	}
-	return h.serveBlob(r, viewers.Proof, channel, entry, entry.Proof, proofBytes)
-}
-
-// entry finds a position that is listed or was lately.
-func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.Entry, error) {
-	n, err := strconv.ParseUint(number, 10, 64)
-	if err != nil {
-		return nil, viewers.ErrNoFile
-	}
-	position := proof.Position(n)
-	p, err := h.pageListing(ctx, channel, position)
-	if err != nil {
+	p, err := h.read(ctx, channel, nil)
+	switch {
+	case errors.Is(err, errOffAir):
+		pace.Sleep(ctx, briefLimit) // Its reader is ready to wait, and would ask again at once.
 		return nil, err
+	case err != nil || p.rung(rendition) < 0 || answers(p.read, wait):
+		return p, err
+	case !p.mayWait(wait.position):
+		return nil, errTooFarAhead
 	}
-	if entry := entryAt(p.view, position); entry != nil {
-		return entry, nil
-	}
-	return nil, errNoSegment
-}
-
-// serveBlob borrows the bytes only in its turn. The store would take a viewer who waits for one who does not read.
-func (h *Handler) serveBlob(r *viewers.Request, kind *viewers.Kind, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
-	if err := r.AwaitTurn(size); err != nil {
-		return err
-	}
-	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, r.LimitSending())
-	if err == nil {
-		defer done()
-		return r.Send(viewers.Answer{Kind: kind, Public: !entry.Private, Body: data, Hash: &hash})
-	}
-	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
-	if p, err := h.read(r.Context(), channel, nil); err == nil && entry.Position < p.view.First {
-		return errNoSegment
-	}
-	return errNoHolder
+	return h.read(ctx, channel, &wait)
 }

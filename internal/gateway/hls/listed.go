@@ -8,14 +8,17 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // A playlist must be current, but a listing is final. So any view that has a position shows that its bytes may be served,
 // whichever gateway read that view. See journal/bugs/viewers/unseen-segment-needs-the-ledger.md.
 
-// ledgerPatience is how long a read may take before other gateways are asked too.
-const ledgerPatience = 250 * time.Millisecond
+const (
+	// ledgerPatience is how long a read may take before an older view will do.
+	ledgerPatience = 250 * time.Millisecond
+	// withdrawnWithin is how soon a gateway that reaches the ledger stops serving what has been withdrawn.
+	withdrawnWithin = time.Second
+)
 
 // LastSeen returns the last view that this gateway got of a channel, or nil, and when that was current.
 func (h *Handler) LastSeen(channel string) (*playlist.View, playlist.Time) {
@@ -25,16 +28,16 @@ func (h *Handler) LastSeen(channel string) (*playlist.View, playlist.Time) {
 	return nil, 0
 }
 
-// pageListing returns a page that has the position, or else a current one.
-func (h *Handler) pageListing(ctx context.Context, channel string, position proof.Position) (*page, error) {
-	if p := h.pages.last(channel); p != nil && h.stillShows(channel, p.view, p.currentAt(), position) {
-		return p, nil
+// pageListing returns a page that has the target, or else a current one.
+func (h *Handler) pageListing(ctx context.Context, channel string, wanted target) (*page, error) {
+	if p := h.pages.last(channel); p != nil && h.stillShows(channel, p.read, p.currentAt(), wanted) {
+		return h.withWithdrawals(ctx, channel, p), nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	askOthers := sync.OnceValue(func() *page {
-		view, currentAt := h.SeenElsewhere(ctx, channel, position)
-		if view == nil || !h.stillShows(channel, view, currentAt, position) {
+		view, currentAt := h.SeenElsewhere(ctx, channel, wanted.end())
+		if view == nil || !h.stillShows(channel, view, currentAt, wanted) {
 			return nil
 		}
 		cancel()
@@ -48,16 +51,32 @@ func (h *Handler) pageListing(ctx context.Context, channel string, position proo
 	return p, err
 }
 
-// stillShows reports whether a view of any age says of a position what a current one would.
-// One that has aged out since may have been taken down.
-func (h *Handler) stillShows(channel string, view *playlist.View, currentAt playlist.Time, position proof.Position) bool {
-	entry := entryAt(view, position)
-	if entry == nil {
-		return position < view.Next()
+// withWithdrawals replaces an old page of a low-latency channel, if the ledger answers. Only such a channel's bytes can be withdrawn.
+func (h *Handler) withWithdrawals(ctx context.Context, channel string, p *page) *page {
+	if len(p.read.Parts) == 0 || h.Clock(channel) < p.currentAt().Add(withdrawnWithin) {
+		return p
 	}
-	listedUntil := entry.Until
-	if position >= view.First {
-		listedUntil = max(listedUntil, currentAt) // It may have overstayed.
+	view, err := h.readWithin(ctx, ledgerPatience, channel, nil)
+	if err != nil {
+		return p
+	}
+	return h.pages.of(channel, view, h.Clock(channel))
+}
+
+// stillShows reports whether a view of any age says of the target what a current one would.
+// What has aged out since may have been taken down.
+func (h *Handler) stillShows(channel string, view *playlist.View, currentAt playlist.Time, wanted target) bool {
+	if !wanted.settledIn(view) {
+		return false
+	}
+	var listedUntil playlist.Time
+	if entry := entryAt(view, wanted.position); entry != nil {
+		listedUntil = entry.Until
+	} else if wanted.position < view.First {
+		return true // It is gone for good.
+	}
+	if wanted.position >= view.First {
+		listedUntil = max(listedUntil, currentAt) // It may have overstayed, or be a part with no entry yet.
 	}
 	return h.Clock(channel) < listedUntil.Add(playlist.Afterlife)
 }

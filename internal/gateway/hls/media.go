@@ -8,46 +8,64 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	targetSeconds = 2
 	targetMs      = 1000 * targetSeconds
 
-	mediaHead = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
+	mediaHead = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES"
 )
 
 // renderMedia writes one rendition's playlist. All renditions have the same positions, durations and
 // discontinuities, so that a player can switch at any of them; one that lacks a segment has a gap there.
-func renderMedia(view *playlist.View, rendition string, form form) []byte {
-	folder := url.PathEscape(rendition)
+func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
+	rendition, folder := rung.Name, url.PathEscape(rung.Name)
+	withParts := form == lowLatency && listsParts(view) && !isSource(rung)
 	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
-	b = append(b, mediaHead+"#EXT-X-MEDIA-SEQUENCE:"...)
+	b = append(b, mediaHead...)
+	if withParts {
+		b = append(b, lowLatencyHead...)
+	}
+	b = append(b, "\n#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)
 	b = append(b, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...)
 	b = strconv.AppendUint(b, view.Discontinuities, 10)
 	b = append(b, '\n')
 	for i := range view.Entries {
-		if entry := &view.Entries[i]; form == chromium {
+		entry := &view.Entries[i]
+		if form == chromium {
 			b = appendForChromium(b, *entry, rendition)
-		} else {
-			b = appendSegment(b, entry, rendition, folder)
+			continue
 		}
+		b = appendStart(b, entry.Discontinuity, entry.Time)
+		if withParts && entry.Position >= firstWithParts(view) {
+			b = appendParts(b, view.PartsAt(entry.Position), rendition, folder)
+		}
+		b = appendSegment(b, entry, rendition, folder)
 	}
 	if view.Ended {
 		b = append(b, "#EXT-X-ENDLIST\n"...)
+	} else if withParts {
+		b = appendLiveEdge(b, view, rendition, folder)
+	}
+	return b
+}
+
+// appendStart writes the tags that come before a segment and its parts. A date of 0 is left out.
+func appendStart(b []byte, discontinuity bool, unixMs uint64) []byte {
+	if discontinuity {
+		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if unixMs != 0 {
+		b = time.UnixMilli(int64(unixMs)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	return b
 }
 
 func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []byte {
 	listed := find(entry, rendition)
-	if entry.Discontinuity {
-		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
-	}
-	if entry.Time != 0 {
-		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
-	}
 	if listed == nil {
 		b = append(b, "#EXT-X-GAP\n"...)
 	}

@@ -35,7 +35,7 @@ func newPage(read *playlist.View) *page {
 	for form := range forms {
 		p.multivariant[form] = sync.OnceValue(func() []byte { return renderMultivariant(view, form) })
 		for i := range view.Ladder {
-			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name, form) }))
+			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i], form) }))
 		}
 	}
 	switch public := view.Public(); {
@@ -71,17 +71,13 @@ func (p *page) rung(rendition string) int {
 // mayWait applies the rule that _HLS_msn is at most two past the last segment.
 func (p *page) mayWait(position proof.Position) bool { return position <= p.view.Next()+1 }
 
-func (p *page) satisfies(position proof.Position) bool {
-	return p.view.Ended || position < p.view.Next()
-}
-
-// entryAt returns a position that is listed or was lately, or nil. A gap has nothing to fetch.
+// entryAt returns a position that is listed or was lately, or nil.
 func entryAt(view *playlist.View, position proof.Position) *playlist.Entry {
 	entries, i := view.Entries, position-view.First
 	if position < view.First {
 		entries, i = view.Removed, i+proof.Position(len(view.Removed))
 	}
-	if i >= proof.Position(len(entries)) || entries[i].Gap() {
+	if i >= proof.Position(len(entries)) {
 		return nil
 	}
 	return &entries[i]

@@ -8,30 +8,46 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// blockingPosition returns the media sequence number that a query asks to wait for, if any.
-// It takes only the spelling that all caches read alike. A CDN's own parameters are no concern of ours, even if malformed.
-func blockingPosition(rawQuery string) (*proof.Position, error) {
-	const directive = "_HLS_msn"
-	var number string
-	mentions, part := 0, false
-	for pair := range strings.SplitSeq(rawQuery, "&") {
-		if value, ok := strings.CutPrefix(pair, directive+"="); ok {
-			number = value
-		}
-		for pair := range strings.SplitSeq(pair, ";") {
-			name, _, _ := strings.Cut(pair, "=")
-			if name, _ = url.QueryUnescape(name); strings.EqualFold(name, directive) {
-				mentions++
-			}
-			part = part || name == "_HLS_part"
-		}
-	}
-	if mentions == 0 && !part {
+// blockingTarget returns what a query asks to wait for, if anything. Only a low-latency playlist waits for a part.
+func blockingTarget(rawQuery string, form form) (*target, error) {
+	number, hasNumber := directive(rawQuery, "_HLS_msn")
+	index, hasIndex := directive(rawQuery, "_HLS_part")
+	if !hasNumber && !hasIndex {
 		return nil, nil
 	}
-	n, err := strconv.ParseUint(number, 10, 64)
-	if err != nil || mentions > 1 {
-		return nil, errBadDirective
+	if hasIndex && form == lowLatency {
+		if part, ok := parsePart(number, index); ok {
+			return &part, nil
+		}
+	} else if n, err := strconv.ParseUint(number, 10, 64); err == nil {
+		return segmentAt(proof.Position(n)), nil
 	}
-	return new(proof.Position(n)), nil
+	return nil, errBadDirective
+}
+
+func parsePart(number, index string) (part target, ok bool) {
+	n, errNumber := strconv.ParseUint(number, 10, 64)
+	i, errIndex := strconv.ParseUint(index, 10, 8)
+	return target{proof.Position(n), int(i)}, errNumber == nil && errIndex == nil
+}
+
+// directive reports whether any cache could read a parameter of that name in a query. The value is empty unless
+// all would read it alike. A CDN's own parameters are no concern of ours, even if malformed.
+func directive(rawQuery, name string) (value string, mentioned bool) {
+	mentions := 0
+	for pair := range strings.SplitSeq(rawQuery, "&") {
+		if key, v, _ := strings.Cut(pair, "="); key == name {
+			value = v
+		}
+		for pair := range strings.SplitSeq(pair, ";") {
+			key, _, _ := strings.Cut(pair, "=")
+			if key, _ = url.QueryUnescape(key); strings.EqualFold(key, name) {
+				mentions++
+			}
+		}
+	}
+	if mentions > 1 {
+		return "", true
+	}
+	return value, mentions == 1
 }

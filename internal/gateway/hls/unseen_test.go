@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // moveToAnotherGateway leaves the first one running, for the new one to ask.
@@ -18,7 +17,7 @@ func (o *outage) moveToAnotherGateway() {
 	first := o.route
 	o.restart()
 	o.route.MaxHeld, o.route.AwaitGroup = first.MaxHeld, first.AwaitGroup
-	o.route.SeenElsewhere = func(_ context.Context, channel string, _ proof.Position) (*playlist.View, playlist.Time) {
+	o.route.SeenElsewhere = func(_ context.Context, channel string, _ playlist.Cursor) (*playlist.View, playlist.Time) {
 		return first.LastSeen(channel)
 	}
 }

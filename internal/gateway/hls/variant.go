@@ -39,7 +39,7 @@ func variantsOf(view *playlist.View) (variants []*variant) {
 		switch {
 		case v.own == 0, !v.hasVideo() && soundOffered:
 			continue
-		case rung.Name == proof.SourceRendition && !rung.Transcoded() && v.own <= 2*v.substitutes:
+		case isSource(rung) && v.own <= 2*v.substitutes:
 			continue // With keyframes 4 s apart, every second segment would be the source.
 		}
 		// Players rank variants by these, and a still picture can take fewer bits in a higher rung.

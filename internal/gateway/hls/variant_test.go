@@ -115,7 +115,7 @@ func TestEachSegmentHasItsDate(t *testing.T) {
 	view := viewOf(func(int, *playlist.Rendition) {})
 	view.Entries[1].Time, view.Entries[2].Time, view.Entries[2].Renditions = 1_800_000_000_050, 1_800_000_002_050, nil
 	var media m3u8.Media
-	require.NoError(t, media.Unmarshal(renderMedia(view, "720p", standard)))
+	require.NoError(t, media.Unmarshal(renderMedia(view, proof.DefaultLadder()[0], standard)))
 	require.Nil(t, media.Segments[0].DateTime)
 	require.WithinDuration(t, time.UnixMilli(1_800_000_000_050), *media.Segments[1].DateTime, 0)
 	require.WithinDuration(t, time.UnixMilli(1_800_000_002_050), *media.Segments[2].DateTime, 0)

@@ -56,9 +56,9 @@ func NewSearch(w *Watch) *Search {
 	return &Search{names: names, forward: NewForwarder(w).Forward, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
 }
 
-// Seen returns a view of any age that has the position, and when it was current. It is nil if no gateway that answers has one.
-func (s *Search) Seen(ctx context.Context, channel string, position proof.Position) (*playlist.View, playlist.Time) {
-	question := fmt.Sprintf("%s?channel=%s&position=%d", seenPath, url.QueryEscape(channel), position)
+// Seen returns a view of any age that reaches a point, and when it was current. It is nil if no gateway that answers has one.
+func (s *Search) Seen(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, playlist.Time) {
+	question := fmt.Sprintf("%s?channel=%s&position=%d&parts=%d", seenPath, url.QueryEscape(channel), reach.Position, reach.Parts)
 	select {
 	case result := <-s.searches.DoChan(question, func() (any, error) { return s.askAll(question), nil }):
 		found := result.Val.(*sighting)
@@ -128,9 +128,10 @@ func WithSeen(next http.Handler, lastSeen func(channel string) (*playlist.View, 
 			http.Error(w, "only a gateway may ask for playlists", http.StatusForbidden)
 			return
 		}
-		position, err := strconv.ParseUint(r.FormValue("position"), 10, 64)
+		position, _ := strconv.ParseUint(r.FormValue("position"), 10, 64) // The caller checks the view that it gets.
+		parts, _ := strconv.ParseUint(r.FormValue("parts"), 10, 8)
 		view, currentAt := lastSeen(r.FormValue("channel"))
-		if err != nil || view == nil || view.Next() <= proof.Position(position) {
+		if view == nil || view.End().Compare(playlist.Cursor{Position: proof.Position(position), Parts: uint8(parts)}) < 0 {
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}

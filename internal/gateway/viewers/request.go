@@ -1,7 +1,6 @@
 package viewers
 
 import (
-	"bytes"
 	"io"
 	"net/http"
 	"strconv"
@@ -39,6 +38,8 @@ type Answer struct {
 	// whatever this gateway believes of the channel, since its copy of the ledger may be behind.
 	Public bool
 	Body   []byte
+	// Pieces, if set, are the body in several slices.
+	Pieces [][]byte
 	// Hash, if set, lets the body be asked for in part, or on a condition.
 	Hash *proof.Hash
 	// Content, if set, is a body that is too large to hold. If it fails, the response is cut off.
@@ -75,8 +76,15 @@ func (r *Request) Send(a Answer) error {
 	if !a.Public && !r.HasToken() {
 		return ErrNoToken
 	}
+	pieces, size := a.Pieces, 0
+	if pieces == nil {
+		pieces = [][]byte{a.Body}
+	}
+	for _, piece := range pieces {
+		size += len(piece)
+	}
 	if !r.hadTurn {
-		if err := r.AwaitTurn(len(a.Body)); err != nil {
+		if err := r.AwaitTurn(size); err != nil {
 			return err
 		}
 	}
@@ -94,17 +102,34 @@ func (r *Request) Send(a Answer) error {
 	if a.Hash != nil {
 		header["Etag"], header["Accept-Ranges"] = []string{`"` + a.Hash.String() + `"`}, []string{"bytes"}
 		if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
-			http.ServeContent(r.w, r.Request, "", time.Time{}, bytes.NewReader(a.Body))
+			http.ServeContent(r.w, r.Request, "", time.Time{}, io.NewSectionReader(joined(pieces), 0, int64(size)))
 			return nil
 		}
 	}
 	if a.Kind == Segment && !r.HasToken() { // ServeContent would leave it on a refusal, which caches would then keep.
 		header["Expires"] = []string{time.Now().Add(segmentLife).UTC().Format(http.TimeFormat)}
 	}
-	if header["Content-Length"] = []string{strconv.Itoa(len(a.Body))}; r.Method != http.MethodHead {
-		_, _ = r.w.Write(a.Body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.
+	if header["Content-Length"] = []string{strconv.Itoa(size)}; r.Method != http.MethodHead {
+		for _, piece := range pieces {
+			_, _ = r.w.Write(piece) // ServeContent would copy through a buffer. It fails only if the viewer has left.
+		}
 	}
 	return nil
+}
+
+// joined reads pieces as one, without a copy that a slow viewer would pin.
+type joined [][]byte
+
+func (pieces joined) ReadAt(into []byte, offset int64) (n int, _ error) {
+	for _, piece := range pieces {
+		skip := min(offset, int64(len(piece)))
+		n += copy(into[n:], piece[skip:])
+		offset -= skip
+	}
+	if n < len(into) {
+		return n, io.EOF
+	}
+	return n, nil
 }
 
 // admit sets the headers of every response, and answers methods other than GET and HEAD.

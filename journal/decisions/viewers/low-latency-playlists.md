@@ -1,0 +1,16 @@
+# Low-latency playlists
+
+**Problem.** Parts are signed, checked and committed. Stock players must be able to play them, through caches and on private channels. Released verifiers refuse any new tag, and caches that are already deployed key only on `_HLS_msn`, so today's playlists cannot change.
+
+**Chosen.** `index.ll.m3u8` and `RENDITION.ll.m3u8` are a third form of the same view, written by the same code, behind the same authorisation.
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| A channel with no parts | `.ll` is the standard playlist, byte for byte, until one of the last three segments has a part | A 404: a page would need to know the setting, and would break when a gateway falls back to whole segments. Always declaring `PART-HOLD-BACK`: a player one second behind whole segments stalls at each |
+| The `source` rendition, which has no parts | Left out of the index while another picture has parts | Offering it: a player that moved up to it would stall |
+| A request for a hinted part | One current read, and then a wait for the commit | Serving from the store, which has the bytes during the hold: it would show the sample, and parts that never commit |
+| A hint that is late | 503 that no cache keeps | The reload's 503, kept for a second: viewers would get it for a part that has since been listed |
+| Withdrawn bytes | A view with parts is read again once it is a second old, if the ledger answers in 250 ms | A read for every part: it doubles the reads, and breaks P9 in an outage |
+| A channel that turns public in mid-segment | A reload waits for the whole segment | Answering at each hidden part: the playlist would not advance, and players would spin |
+
+`tombola verify` checks every listed part, and that a segment's parts add up to it. It skips the sum where parts end in gaps, since a corrected segment differs from what was shown.
