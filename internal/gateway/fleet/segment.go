@@ -61,7 +61,11 @@ func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
 	if seg.source.Store(src); src != nil {
 		trailer, seg.WorkMs = &src.Trailer, src.Expect.WorkMs
 	}
-	f.post(func() { f.scheduler.Submit(&seg.Segment, input, trailer) })
+	parts := seg.Parts()
+	f.post(func() {
+		seg.SetParts(parts)
+		f.scheduler.Submit(&seg.Segment, input, trailer)
+	})
 }
 
 // Feed passes on more of a source.

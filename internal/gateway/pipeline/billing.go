@@ -182,9 +182,9 @@ func (t *transcoding) lost() bool {
 // onceShown calls bill, on a goroutine of its own, with a playlist that has reached the segment's position, or has ended without it.
 // That is nil if none comes in time, or if the gateway stops.
 func (p *Pipeline) onceShown(t *transcoding, bill func(*playlist.View)) {
-	p.openBills.Add(1)
+	p.openTasks.Add(1)
 	go func() {
-		defer p.openBills.Add(-1)
+		defer p.openTasks.Add(-1)
 		for began := time.Now(); time.Since(began) < showWithin && p.Fleet.Round() < t.billBy && !p.Peers.Draining(); {
 			if view := p.readPast(t.Header); view != nil {
 				t.state.shown.Store(uint64(view.Next()))

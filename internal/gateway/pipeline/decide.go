@@ -48,12 +48,17 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			offer = p.offer(timely, t, renditions)
 			continue
 		}
+		if !offer.Listing.Gap() {
+			p.withdrawEarlierParts(t, renditions)
+		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
 		offer.Expires = time.Now().Add(lasts)
 		entry, err := t.decide(ctx, offer)
 		switch {
 		case errors.Is(err, playlist.ErrStale):
 			lasts *= 2 // Or a slow ledger would list nothing.
+		case errors.Is(err, playlist.ErrOtherParts):
+			offer = p.offer(timely, t, renditions)
 		case errors.Is(err, playlist.ErrDisputed):
 			standard = scheduler.Refereed
 		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < deadlines.Gap-shortestCheck:
@@ -90,17 +95,20 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 	sealed := p.seal(t, renditions)
 	listing := playlist.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
 	listing.Renditions = make([]playlist.Rendition, len(renditions))
-	blobs := make([]segmentstore.Blob, len(renditions)+1)
 	for i, r := range renditions {
-		listing.Renditions[i], blobs[i] = r.Rendition, segmentstore.Blob{Hash: r.Hash, Data: r.data}
+		listing.Renditions[i] = r.Rendition
 	}
-	blobs[len(renditions)] = segmentstore.Blob{Hash: listing.Proof, Data: sealed}
+	committed, made := t.claim.Committed(), t.partsOfListing(renditions)
+	p.disputeEarlierParts(t, committed, made, t.input.Data)
+	lastParts := p.sealLastParts(t, committed.Parts, made)
+	blobs := append(t.blobs(renditions, made), segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
-		copied := p.Link.BeginCopy(distinctBytes(renditions))
+		copied := p.Link.BeginCopy(max(distinctBytes(renditions)-t.parts.bytesHeld(), 0))
 		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, t.Header.Position, blobs)
 		if copied(err == nil); err == nil {
 			listing.Holders, t.times.Copied = holders, time.Now()
 			offer.Listing, offer.Until, t.offered = listing, until, append(t.offered, listing.Proof)
+			offer.PartsSeen, offer.Parts = len(committed.Parts), lastParts
 			break
 		}
 	}

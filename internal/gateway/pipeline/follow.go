@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,9 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 			if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
 				return err
 			}
+			if err := t.checkBeginning(next.Data, false); err != nil {
+				return err
+			}
 			if err := p.markParts(t, next, &read.hasher); err != nil {
 				return err
 			}
@@ -106,7 +110,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 	t.age = ageOnArrival(end)
 	src, err := p.checkSource(t.channel, t.in, end, read)
 	if err == nil {
-		err = p.checkInput(t, src)
+		err = cmp.Or(t.checkBeginning(end.Data, true), p.checkInput(t, src))
 	}
 	if err == nil {
 		p.countSize(t, src)

@@ -22,6 +22,8 @@ type rendition struct {
 	receipt *proof.Receipt
 	derived bool
 	price   ticket.Amount
+	// engine is empty unless a worker made it.
+	engine string
 }
 
 // transferFlags marks the code points of high dynamic range.
@@ -41,7 +43,7 @@ func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shap
 // renditionOf lists a worker's output under a name, which need not be its job's.
 func renditionOf(name string, out *scheduler.Output) rendition {
 	r := newRendition(name, out.Receipt.Output, out.Data, out.Shape)
-	if name == out.Receipt.Job.Profile.Name {
+	if r.engine = out.Receipt.Job.Engine; name == out.Receipt.Job.Profile.Name {
 		r.receipt, r.price = &out.Receipt, out.Price
 	} else {
 		r.Flags, r.derived = r.Flags|playlist.Substitute, true
@@ -96,7 +98,7 @@ func (p *Pipeline) seal(t *transcoding, renditions []rendition) []byte {
 // sealChain returns all of a proof but its source, for the renditions of a source or a part with that digest.
 func (p *Pipeline) sealChain(t *transcoding, input proof.Hash, renditions []rendition) *proof.Proof {
 	sealed := &proof.Proof{Channel: t.channel.Certificate, Gateway: *p.Incarnation.Certificate}
-	if t.in.Delegated {
+	if t.delegated {
 		sealed.Delegation = t.channel.Delegation
 	}
 	sealed.Receipts = make([]proof.Receipt, 0, len(renditions))

@@ -1,13 +1,9 @@
 package pipeline
 
 import (
-	"context"
+	"cmp"
 	"log/slog"
 	"slices"
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -15,14 +11,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is the path of a low-latency segment's parts, from their marks to their seals. No part is served yet, so
-// only the lab should turn the setting on. A part is sealed about 65 ms after its end, for a third more of a gateway's CPU.
-// See journal/decisions/checks/signed-parts.md.
-
-var partWait = promauto.NewHistogram(prometheus.HistogramOpts{
-	Name: "tombola_gateway_part_wait_seconds", Help: "From the end of a part, by its sender's timestamps, until it is sealed.",
-	Buckets: prometheus.ExponentialBucketsRange(0.005, 2, 24),
-})
+// This file says where a low-latency segment's parts end, and marks its source for them. See journal/decisions/checks/signed-parts.md.
 
 // LowLatency implements ingest.Pipeline.
 func (p *Pipeline) LowLatency(name string) bool {
@@ -31,14 +20,17 @@ func (p *Pipeline) LowLatency(name string) bool {
 }
 
 // hasParts reports whether a segment is made in parts, given the first that came of it.
-func (t *transcoding) hasParts(first segment.Snapshot) bool {
+func (p *Pipeline) hasParts(t *transcoding, first segment.Snapshot) bool {
 	if !t.channel.Settings.GetLowLatency() {
 		return false
 	}
-	obstacle := validate.PartsObstacle(t.Header, t.Ladder)
-	if first.Trailer != nil {
+	obstacle := cmp.Or(validate.PartsObstacle(t.Header, t.Ladder), p.Fleet.Load().PartsObstacle)
+	switch {
+	case len(t.Ladder) == 0:
+		obstacle = "its channel transcodes nothing, and the source has no parts"
+	case first.Trailer != nil:
 		obstacle = "it came all at once"
-	} else if !t.in.Delegated && first.Mark == nil {
+	case !t.in.Delegated && first.Mark == nil:
 		obstacle = "its publisher signs no marks; upgrade it"
 	}
 	if obstacle != "" {
@@ -49,7 +41,7 @@ func (t *transcoding) hasParts(first segment.Snapshot) bool {
 
 // markParts adds the parts that a chunk finishes. The outline must have taken the chunk.
 func (p *Pipeline) markParts(t *transcoding, chunk segment.Snapshot, hasher *proof.Hasher) error {
-	if !t.InParts || chunk.Ms < validate.PartEndMs(len(t.Parts())) || !t.in.Delegated && chunk.Mark == nil {
+	if !t.InParts || t.earlierInput != nil || chunk.Ms < validate.PartEndMs(len(t.Parts())) || !t.in.Delegated && chunk.Mark == nil {
 		return nil
 	}
 	if chunk.Frames == 0 && t.Header.FrameRate > 0 {
@@ -91,58 +83,4 @@ func (p *Pipeline) endParts(t *transcoding, whole *validate.Expectation) {
 func (p *Pipeline) addPart(t *transcoding, name proof.Part, input *validate.Expectation) {
 	name.Index = uint8(len(t.Parts()))
 	t.AddPart(&scheduler.Part{Part: validate.Part{Part: name, Expect: input}, ID: name.ID(p.Network.Key)})
-}
-
-// followParts seals a segment's parts, in order, as they pass their checks. Call it before the jobs start.
-func (p *Pipeline) followParts(t *transcoding) (stop func()) {
-	if !t.InParts {
-		return func() {}
-	}
-	passed, began := make(chan []*scheduler.Output, proof.MaxParts), t.end.Add(-milliseconds(t.Header.NominalMs))
-	t.OnPart = func(outputs []*scheduler.Output) { passed <- outputs }
-	ctx, stop := context.WithCancel(context.Background())
-	go func() {
-		for ctx.Err() == nil || len(passed) > 0 {
-			select {
-			case outputs := <-passed:
-				p.sealPart(t, outputs)
-				part := outputs[0].Part
-				endMs := min(validate.PartEndMs(int(part.Index)), part.Input().DurationMs)
-				partWait.Observe((time.Since(began) - milliseconds(endMs)).Seconds())
-			case <-ctx.Done():
-			}
-		}
-	}()
-	return stop
-}
-
-// A sealedPart is one part of one rendition. It is served as its media, and then the Packets of its proof.
-type sealedPart struct {
-	rendition
-	proof *proof.PartProof
-}
-
-// sealPart takes one part of each job, and returns it for each rendition of the channel that has it. The source has no parts.
-func (p *Pipeline) sealPart(t *transcoding, outputs []*scheduler.Output) []sealedPart {
-	part := outputs[0].Part
-	var renditions []rendition
-	for _, rung := range t.channel.Renditions {
-		if rung.Name == proof.AudioRendition && !rung.Transcoded() && part.Expect.Info.Audio.Codec != 0 {
-			renditions = append(renditions, audioRendition(part.Expect, part.Audio(t.Ladder[0])))
-		}
-		for _, out := range outputs {
-			if rung.Transcoded() && out.Receipt.Job.Profile == t.madeAs(rung) {
-				renditions = append(renditions, renditionOf(rung.Name, out))
-			}
-		}
-	}
-	chain := p.sealChain(t, part.ID, renditions)
-	sealed := make([]sealedPart, len(renditions))
-	for i, r := range renditions {
-		origin, _ := chain.Origin(r.Name)
-		sealed[i] = sealedPart{r, &proof.PartProof{
-			Channel: chain.Channel, Delegation: chain.Delegation, Part: part.Part.Part, Receipt: origin.Receipt, Gateway: chain.Gateway, Seal: chain.Seal,
-		}}
-	}
-	return sealed
 }

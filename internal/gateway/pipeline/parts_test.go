@@ -35,7 +35,7 @@ func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *val
 	source, err := engine.Expect(engine.Builtin, &statement, data)
 	require.NoError(t, err)
 	ladder, prefixes := proof.DefaultLadder(), enginetest.Prefixes(source)
-	seg := &transcoding{in: &ingest.Segment{Delegated: delegated}, channel: &registry.Channel{
+	seg := &transcoding{in: &ingest.Segment{Delegated: delegated}, delegated: delegated, channel: &registry.Channel{
 		Certificate: chain.Channel, Delegation: chain.Delegation, Ladder: ladder,
 		Renditions: slices.Concat([]proof.Profile{{Name: proof.SourceRendition}}, ladder, []proof.Profile{{Name: proof.AudioRendition}}),
 	}}
@@ -76,10 +76,12 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 				keys.Worker.Sign(p.Network.Key, &out.Receipt)
 				outputs = append(outputs, out)
 			}
-			for _, sealed := range p.sealPart(seg, outputs) {
-				served := slices.Concat(sealed.data, sealed.proof.Packets())
+			all := p.sealPart(seg, part, seg.makePart(part, outputs))
+			for i, sealed := range all.Renditions {
+				served := slices.Concat(all.blobs[i].Data, all.blobs[i].Suffix)
+				require.Len(t, served, int(sealed.Bytes))
 				require.NoError(t, prooftest.PartCase{Network: p.Network.Key, Channel: "news", Position: 7, Index: index, Rendition: sealed.Name, Served: served}.Verify())
-				require.LessOrEqual(t, len(sealed.proof.Packets()), 6*mpegts.PacketBytes)
+				require.LessOrEqual(t, len(all.blobs[i].Suffix), 6*mpegts.PacketBytes)
 				played[sealed.Name] = append(played[sealed.Name], served...)
 			}
 		}

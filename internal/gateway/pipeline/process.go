@@ -74,13 +74,17 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	} else if opened.Entry != nil {
 		return p.alreadyDecided(t, opened.Entry), nil
 	}
+	if err := p.takeOverParts(t); err != nil {
+		return ingest.Result{}, err
+	}
 	p.count(t)
 	in.Memory.PaidFor()
 	t.MayBuy, t.reopened = t.mayBuy, opened.Reopened
 	t.Resent = (t.source != nil || t.InParts) && t.exposed()
 	t.bought.Store(t.source != nil)
 	t.billBy = p.Fleet.ChargeBy()
-	defer p.followParts(t)()
+	finishParts := p.followParts(ctx, t)
+	defer finishParts()
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
 	t.times.Leased = time.Now()
@@ -94,6 +98,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	}
 	t.funds.Release()
 	abandoned := p.awaitOutputs(t)
+	finishParts()
 	if t.times.Made = time.Now(); t.withdrawn {
 		return ingest.Result{}, errNoWorkers
 	}

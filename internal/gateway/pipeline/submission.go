@@ -127,7 +127,7 @@ func (p *Pipeline) Drain(ctx context.Context) error {
 	for busy := true; busy && pace.Sleep(ctx, 10*time.Millisecond); {
 		busy = false
 		p.submissions.Range(func(_, _ any) bool { busy = true; return false })
-		busy = busy || p.openBills.Load() > 0
+		busy = busy || p.openTasks.Load() > 0
 	}
 	return ctx.Err()
 }

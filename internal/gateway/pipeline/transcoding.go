@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -44,11 +45,16 @@ type transcoding struct {
 	// input is what the workers have been given. source is nil until the trailer.
 	input  segment.Prefix
 	source *fleet.Source
+	// delegated is in's, which the goroutine of its parts must not read.
+	delegated bool
+	parts     partState
+	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
+	earlierInput *playlist.PartInput
 }
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix}
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix, delegated: in.Delegated}
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
 	if first.Trailer == nil {
@@ -71,7 +77,7 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }; slices.ContainsFunc(t.Ladder, needless) {
 		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
 	}
-	t.InParts = t.hasParts(first)
+	t.InParts = p.hasParts(t, first)
 	return t, nil
 }
 

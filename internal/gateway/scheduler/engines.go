@@ -12,7 +12,7 @@ func (s *Scheduler) hasReferee(engine string) bool {
 // fits reports whether a worker's output could be compared with the job's others.
 func (j *job) fits(w *Worker) bool {
 	if len(j.tasks) == 0 {
-		return !j.left || w.Engine != j.engine
+		return (!j.left || w.Engine != j.engine) && !j.seg.prefersOtherEngine(w)
 	}
 	return w.Engine == j.engine
 }

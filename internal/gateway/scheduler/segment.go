@@ -52,6 +52,8 @@ type Segment struct {
 	RateCap ticket.Rate
 	// Resent says that its jobs may have run before, and failed a check. All of them are checked.
 	Resent bool
+	// PreferredEngine, if set, made the parts of it that have been shown. Only its output can go on from those.
+	PreferredEngine string
 	// CheckPercent, if it is above the usual, is the share of its jobs that are checked.
 	CheckPercent uint32
 	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
@@ -103,8 +105,8 @@ type Segment struct {
 	channel *channel
 	pace    *pace
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
-	unwanted bool
-	queued   bool
+	unwanted           bool
+	queued, placedOnce bool
 	// checksAll says that every job of it was to be checked from the start.
 	checksAll bool
 	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
@@ -244,6 +246,7 @@ func (s *Scheduler) advance(seg *Segment) {
 	if !s.fill(seg) {
 		s.enqueue(seg)
 	}
+	seg.placedOnce = true
 	s.handOverParts(seg)
 	s.settle(seg)
 }

@@ -197,8 +197,11 @@ func (s *Store) Fetch(ctx context.Context, channel string, entry *playlist.Entry
 	return s.FetchFrom(ctx, channel, hash, entry.Holders)
 }
 
-// FetchFrom is Fetch for any blob that those gateways first held.
+// FetchFrom is Fetch for any blob that those gateways first held. It looks here first.
 func (s *Store) FetchFrom(ctx context.Context, channel string, hash proof.Hash, holders [2]string) ([]byte, error) {
+	if seg := s.cache.find(channel, hash, ""); seg != nil {
+		return slices.Concat(seg.pieces(hash)...), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
 	found, err := awaitingLinks(ctx, func() (answer, error) { return s.fetch(ctx, channel, hash, holders) })

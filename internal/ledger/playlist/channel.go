@@ -267,7 +267,7 @@ func (ch *channel) decide(now Time, hour uint32, seg *segment, cmd *pb.Decide) R
 	case until <= now:
 		return Result{Refusal: ErrExpired}
 	}
-	s.committed.Parts = append(s.committed.Parts, convert(cmd.Parts, partOf)...)
+	s.addLastParts(cmd.Parts, listing.Holders)
 	ch.lifetime = min(until-now, maxLifetime)
 	s.entry.Listing, s.entry.Until, s.decided = listing, now+ch.lifetime, true
 	ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})

@@ -64,6 +64,15 @@ func (ch *channel) addPart(seg *segment, cmd *pb.AddPart) Result {
 	return Result{}
 }
 
+// addLastParts takes those that a listing brings, which its own holders have.
+func (s *slot) addLastParts(parts []*pb.Part, holders [2]string) {
+	for _, m := range parts {
+		part := partOf(m)
+		part.Holders = holders
+		s.committed.Parts = append(s.committed.Parts, part)
+	}
+}
+
 // showOpenParts shows the new parts of the first undecided position, and reports whether there were any.
 func (ch *channel) showOpenParts(version uint32) bool {
 	if len(ch.pending) == 0 || ch.shown.ended {

@@ -76,6 +76,16 @@ type CommittedParts struct {
 	Input PartInput
 }
 
+// EngineOf returns the engine that made a rendition's last part, or "".
+func (c *CommittedParts) EngineOf(rendition string) string {
+	for i, engine := range c.Input.Engines {
+		if c.Parts[len(c.Parts)-1].Renditions[i].Name == rendition {
+			return engine
+		}
+	}
+	return ""
+}
+
 // A Cursor is a point in a channel's history. All positions before Position are behind it, and so many Parts of that one.
 type Cursor struct {
 	Position proof.Position

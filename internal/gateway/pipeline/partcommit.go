@@ -1,0 +1,176 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file copies each part while the scheduler holds it, and commits it once that has released it.
+// Whatever goes wrong here, the segment's listing brings the parts that are left. See journal/decisions/ledger/committed-parts.md.
+
+var (
+	partWait = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "tombola_gateway_part_wait_seconds", Help: "From the end of a part, by its sender's timestamps, until it is committed.",
+		Buckets: prometheus.ExponentialBucketsRange(0.05, 4, 24),
+	})
+	partsRefused = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_gateway_parts_refused_total", Help: "Segments whose later parts had to wait for the listing, because one could not be committed.",
+	})
+)
+
+var errPartInDoubt = errors.New("its worker has come under suspicion while the ledger did not answer")
+
+// partState is what a transcoding knows of its parts. One goroutine has it from followParts until finishParts.
+type partState struct {
+	// released has those that the scheduler has released, whether or not they could be committed.
+	released []madePart
+	sealed   [proof.MaxParts]*sealedPart
+	audio    [proof.MaxParts]rendition
+	// disputed has the renditions whose replay has differed from a part that an earlier pass committed.
+	disputed []string
+}
+
+type partEvent struct {
+	outputs  []*scheduler.Output
+	released bool
+}
+
+// followParts starts the goroutine that copies and commits a segment's parts. Call it before the jobs start.
+// finishParts ends that. It waits for the answer to a commit that is under way, so that the listing knows of all parts.
+func (p *Pipeline) followParts(ctx context.Context, t *transcoding) (finishParts func()) {
+	if !t.InParts {
+		return func() {}
+	}
+	events, done := make(chan partEvent, 2*proof.MaxParts), make(chan struct{})
+	t.OnPart = func(outputs []*scheduler.Output) { events <- partEvent{outputs, false} }
+	t.OnRelease = func(outputs []*scheduler.Output) { events <- partEvent{outputs, true} }
+	t.OnWrong = func(hashes ...proof.Hash) { p.withdraw(t.Header, hashes) }
+	wanted, stop := context.WithCancel(ctx)
+	go func() {
+		defer close(done)
+		for {
+			select {
+			case <-wanted.Done():
+				return
+			case e := <-events:
+				if err := p.takePart(ctx, wanted, t, e); err != nil {
+					if wanted.Err() == nil {
+						partsRefused.Inc()
+						slog.Debug("a part was not committed", "channel", t.Header.Channel, "position", t.Header.Position, "cause", err)
+					}
+					return
+				}
+			}
+		}
+	}()
+	return func() { stop(); <-done }
+}
+
+// takePart seals and copies a part, unless that was done before its release. It commits one that is released.
+func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partEvent) error {
+	part, committed := e.outputs[0].Part, t.claim.Committed()
+	made := t.makePart(part, e.outputs)
+	switch {
+	case wanted.Err() != nil:
+		return wanted.Err()
+	case e.released:
+		t.parts.released = append(t.parts.released, made)
+		p.disputeEarlierParts(t, committed, t.parts.released, part.Expect.Data)
+		if made = following(committed.Parts, t.parts.released); len(made) == 0 {
+			return playlist.ErrOtherParts
+		}
+	case part.Mark == nil:
+		return nil // The listing is about to copy it.
+	}
+	sealed := p.sealPart(t, part, made)
+	if err := p.holdPart(wanted, t, sealed); err != nil || !e.released || sealed.Index < len(committed.Parts) {
+		return err
+	}
+	if err := p.Fleet.AwaitLodged(wanted, t.ticketsOf(e.outputs)); err != nil {
+		return err
+	}
+	return p.commitPart(ctx, wanted, t, sealed, e.outputs)
+}
+
+func (p *Pipeline) holdPart(ctx context.Context, t *transcoding, sealed *sealedPart) (err error) {
+	for !sealed.held() {
+		copied := p.Link.BeginCopy(distinctBytes(sealed.made))
+		sealed.Holders, err = p.Store.HoldPart(ctx, t.Header.Channel, t.Header.Position, sealed.blobs)
+		if copied(err == nil); err != nil && !pace.Sleep(ctx, retryEvery) {
+			return err
+		}
+	}
+	return nil
+}
+
+// bytesHeld counts the media that has been copied in parts.
+func (s *partState) bytesHeld() (bytes int) {
+	for _, sealed := range s.sealed {
+		if sealed != nil && sealed.held() {
+			bytes += distinctBytes(sealed.made)
+		}
+	}
+	return bytes
+}
+
+// ticketsOf returns the IDs by which tickets name the jobs that made these parts.
+func (t *transcoding) ticketsOf(outputs []*scheduler.Output) []proof.Hash {
+	ids := make([]proof.Hash, len(outputs))
+	for i, out := range outputs {
+		ids[i] = new(work.JobOf(t.Header, t.Digest, out.Receipt.Job.Profile, out.Receipt.Job.Engine)).ID()
+	}
+	return ids
+}
+
+// commitPart rides out a change of leader. As with a listing, a part that the ledger has not taken up soon is reviewed again.
+func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, sealed *sealedPart, outputs []*scheduler.Output) error {
+	part := outputs[0].Part
+	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.Resent, Input: playlist.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
+	for _, r := range sealed.made {
+		offer.Input.Engines = append(offer.Input.Engines, r.engine)
+	}
+	for lasts := reviewLasts; ; {
+		offer.Expires = time.Now().Add(lasts)
+		switch err := t.claim.AddPart(ctx, offer); {
+		case err == nil:
+			partWait.Observe((time.Since(t.end) + milliseconds(t.Header.NominalMs) - milliseconds(validate.PartEndMs(sealed.Index))).Seconds())
+			return nil
+		case errors.Is(err, playlist.ErrStale) && wanted.Err() == nil:
+			lasts *= 2
+		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(wanted, retryEvery):
+			return err
+		}
+		if !p.Fleet.ReviewPart(&t.Segment, outputs) {
+			return errPartInDoubt
+		}
+	}
+}
+
+// withdraw tells the playlist group, in the background, that bytes which it may have shown are wrong.
+func (p *Pipeline) withdraw(h *proof.Header, hashes []proof.Hash) {
+	p.openTasks.Add(1)
+	go func() {
+		defer p.openTasks.Add(-1)
+		// The group's clock stands still in an outage, so the bytes would be served again after one of any length.
+		for some := range slices.Chunk(hashes, playlist.MaxWithdrawn) {
+			for errors.Is(p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some), playlink.ErrUnavailable) && !p.Peers.Draining() {
+				time.Sleep(checkEvery)
+			}
+		}
+		slog.Warn("withdrew video that a referee found wrong after it was shown", "channel", h.Channel, "position", h.Position)
+	}()
+}

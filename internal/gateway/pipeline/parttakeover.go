@@ -1,0 +1,121 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file goes on with a segment of which an earlier pass has committed parts. That was usually at a gateway that has died since.
+// Workers make the segment again from its start, and its parts go on in each rendition whose replay matches what was shown.
+
+var errOtherSource = fmt.Errorf("%w: parts of it have been shown, and this one does not begin with their source", playlist.ErrConflict)
+
+// takeOverParts is called once the position is taken, and before the jobs start.
+func (p *Pipeline) takeOverParts(t *transcoding) error {
+	earlier := t.claim.Committed()
+	if len(earlier.Parts) == 0 {
+		return nil
+	}
+	t.earlierInput, t.PreferredEngine = &earlier.Input, cmp.Or(earlier.Input.Engines...)
+	t.InParts = len(t.Ladder) > 0 && validate.PartsObstacle(t.Header, t.Ladder) == ""
+	if t.source == nil {
+		return nil
+	}
+	p.endParts(t, t.source.Expect)
+	return t.checkBeginning(t.input.Data, true)
+}
+
+// checkBeginning holds a source against that of the earlier parts, once enough of it has come.
+func (t *transcoding) checkBeginning(data []byte, whole bool) error {
+	earlier := t.earlierInput
+	if earlier == nil || !whole && len(data) < int(earlier.Bytes) {
+		return nil
+	}
+	// Each gateway cuts an upload for itself, so the same file may become other bytes. Its remaining parts are then gaps.
+	if t.earlierInput = nil; !beginsWith(data, earlier.Bytes, earlier.Hash) && !t.in.Pinned {
+		return errOtherSource
+	}
+	return nil
+}
+
+func beginsWith(data []byte, bytes uint32, hash proof.Hash) bool {
+	return len(data) >= int(bytes) && proof.Sum(data[:bytes]) == hash
+}
+
+// A mismatch is a part of an earlier pass that differs from its replay, though both are of one source and one engine.
+type mismatch struct {
+	shown  *playlist.Part
+	replay *rendition
+}
+
+func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madePart, source []byte) (all []mismatch) {
+	for i := range min(len(committed.Parts), len(made)) {
+		shown := &committed.Parts[i]
+		if own := t.parts.sealed[i]; own != nil && own.Seal == shown.Seal {
+			continue // The scheduler compares those.
+		}
+		for k, replay := range made[i] {
+			if r := shown.Find(replay.Name); r != nil && r.Hash != replay.Hash && replay.receipt != nil && replay.engine == committed.EngineOf(replay.Name) {
+				all = append(all, mismatch{shown, &made[i][k]})
+			}
+		}
+	}
+	if len(all) == 0 || !beginsWith(source, committed.Input.Bytes, committed.Input.Hash) {
+		return nil
+	}
+	return all
+}
+
+// disputeEarlierParts has a referee make each rendition whose replay differs from a shown part, and judge that part's worker.
+func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playlist.CommittedParts, made []madePart, source []byte) {
+	for _, m := range t.mismatches(committed, made, source) {
+		if !slices.Contains(t.parts.disputed, m.replay.Name) {
+			t.parts.disputed = append(t.parts.disputed, m.replay.Name)
+			p.Fleet.DisputeJob(&t.Segment, m.replay.receipt.Job.Profile)
+			go p.accuseEarlierPart(t.Header.Channel, m, source)
+		}
+	}
+}
+
+// accuseEarlierPart reads the receipts from the part itself, as its second holder serves it. Without them nobody can be convicted.
+func (p *Pipeline) accuseEarlierPart(channel string, m mismatch, source []byte) {
+	var accused *proof.PartProof
+	var accusedMedia []byte
+	var receipts []*proof.Receipt
+	for _, r := range m.shown.Renditions {
+		served, _ := p.Store.FetchFrom(context.Background(), channel, m.shown.Key(&r), m.shown.Holders) // Nothing does not parse.
+		media, chain, err := proof.ParsePart(served)
+		switch {
+		case err != nil:
+			return
+		case chain.Receipt == nil || chain.Receipt.Job.Profile.Name != r.Name:
+		case r.Name == m.replay.Name:
+			accused, accusedMedia = chain, media
+		default:
+			receipts = append(receipts, chain.Receipt)
+		}
+	}
+	if accused != nil {
+		p.Fleet.AccuseShownPart(accused, accusedMedia, source, receipts, m.replay.receipt.Worker)
+	}
+}
+
+// withdrawEarlierParts is for a listing that has passed its review. Its outputs that differ from shown parts are a referee's.
+func (p *Pipeline) withdrawEarlierParts(t *transcoding, listing []rendition) {
+	if len(t.parts.disputed) == 0 {
+		return
+	}
+	var wrong []proof.Hash
+	for _, m := range t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data) {
+		wrong = append(wrong, m.shown.Find(m.replay.Name).Hash)
+	}
+	if len(wrong) > 0 {
+		p.withdraw(t.Header, wrong)
+	}
+}
