@@ -30,6 +30,12 @@ func (r healthResult) Print(w io.Writer) {
 		if f.KeyframeMs > 0 {
 			lines(w, "Keyframes", fmt.Sprintf("%.1f s apart", float64(f.KeyframeMs)/1000))
 		}
+		if l := f.LowLatency; l != nil {
+			lines(w, "Low latency", fmt.Sprintf("%d of %d segments in parts", l.InParts, f.Segments))
+			for _, cause := range l.Delays {
+				lines(w, "Delay", cause)
+			}
+		}
 		if f.MedianWaitMs != nil {
 			lines(w, "Wait", fmt.Sprintf("median %d ms, longest %d ms", *f.MedianWaitMs, *f.LongestWaitMs))
 		}

@@ -20,6 +20,7 @@ type Settings struct {
 	CheckPercent    *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
+	LowLatency      *bool   `help:"Also list each segment in parts, while it is made. Shown video can then be withdrawn." negatable:""`
 	RecordingSettings
 	Meta *meta `help:"Your own strings, as a JSON object of up to 1,024 bytes. It replaces all that the channel had." placeholder:"JSON"`
 
@@ -40,6 +41,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		CheckPercent:    s.CheckPercent,
 		SourceRendition: s.SourceRendition,
 		AudioRendition:  s.AudioRendition,
+		LowLatency:      s.LowLatency,
 		Private:         s.PlaybackPolicy.Private(),
 		Priority:        s.Priority,
 		MaxPixels:       (*uint32)(s.MaxPixels),
@@ -57,6 +59,7 @@ func printSettings(w io.Writer, r manage.Channel) {
 		"Checked", fmt.Sprintf("%d%% of jobs", r.CheckPercent),
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
+		"Low latency", r.LowLatency,
 		"Recording", describeRecordingSettings(r.Recording),
 		"Priority", r.Priority,
 		"Most pixels", orNoCap(r.MaxPixels),

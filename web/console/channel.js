@@ -42,7 +42,15 @@ function tiles({ feed, gateway, silent_gateways }) {
     tile("Ladder", levels[feed.level] ?? feed.level, `at ${gateway}`, feed.level === "whole" ? "" : "gold"),
     tile("Median wait", wait(feed.median_wait_ms ?? undefined), `longest ${wait(feed.longest_wait_ms ?? undefined)}`),
     tile("Gaps", whole(feed.gaps), `of ${whole(feed.segments)} segments in a minute`, feed.gaps ? "bad" : ""),
+    ...lowLatencyTiles(feed),
   ];
+}
+
+/** @param {NonNullable<ChannelPage["health"]["feed"]>} feed */
+function lowLatencyTiles({ low_latency, segments }) {
+  if (!low_latency) return [];
+  const tone = low_latency.delays.length > 0 ? "gold" : "";
+  return [tile("Low latency", whole(low_latency.segments_in_parts), `of ${whole(segments)} segments in parts`, tone)];
 }
 
 /** @param {ChannelPage} page */
@@ -52,6 +60,7 @@ function verdict({ alerts, channel, health }) {
     items.push(html("li", { class: tone }, html("b", {}, text)));
   if (items.length === 0 && !channel.live) say("dim", "It is off air.");
   else if (items.length === 0 && health.feed) say("good", "Its video comes in on time, and is listed on time.");
+  for (const cause of health.feed?.low_latency?.delays ?? []) say("dim", `Low latency: ${cause}.`);
   if (health.silent_gateways) say("dim", `What ${health.silent_gateways.join(", ")} saw of it is unknown.`);
   return items;
 }

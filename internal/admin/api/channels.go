@@ -17,6 +17,7 @@ type ChannelChange struct {
 	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
+	LowLatency      *bool   `json:"low_latency,omitempty" doc:"Also list each segment in parts while it is made, at low_latency_url. Shown video can then be withdrawn. The default is false."`
 
 	Recording manage.RecordingChange `json:"recording,omitzero" required:"false"`
 	Meta      *manage.Meta           `json:"meta,omitempty" doc:"Your own strings, up to 1,024 bytes as JSON. It replaces all that the channel had, so {} clears it."`
@@ -52,7 +53,7 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 		}
 	}
 	settings := c.Limits.record()
-	settings.Private = c.PlaybackPolicy.Private()
+	settings.Private, settings.LowLatency = c.PlaybackPolicy.Private(), c.LowLatency
 	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
 	settings.Recording, settings.Meta = c.Recording.Record(), c.Meta.Record()
 	return manage.Profiles(rungs), settings, nil

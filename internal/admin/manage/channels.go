@@ -3,6 +3,7 @@ package manage
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -32,6 +33,9 @@ type Channel struct {
 	Playlist string   `json:"playlist_url,omitempty"`
 	Watch    string   `json:"watch_url,omitempty"`
 	Gateways []string `json:"gateways,omitempty"`
+
+	LowLatency    bool   `json:"low_latency"`
+	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 
 	PlaybackPolicy PlaybackPolicy `json:"playback_policy" enum:"public,signed"`
 	PlaybackID     string         `json:"playback_id" doc:"The sub of its playback tokens. A later channel of the same name has another."`
@@ -70,13 +74,22 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 	if r.Gateways = gateways.all; gateways.viewers != "" {
 		r.Playlist = gateways.viewers + "/hls/" + c.Name + "/index.m3u8"
 		r.Watch = gateways.viewers + "/watch/" + c.Name
+		r.LowLatencyURL = r.lowLatencyBeside(r.Playlist)
 	}
 	return r
 }
 
+// lowLatencyBeside takes the URL of the channel's index.m3u8. It returns none if the setting is off.
+func (r *Channel) lowLatencyBeside(playlistURL string) string {
+	if !r.LowLatency {
+		return ""
+	}
+	return strings.TrimSuffix(playlistURL, ".m3u8") + ".ll.m3u8"
+}
+
 func (r *Channel) describeSettings(s *pb.ChannelSettings) {
 	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
-	r.SourceRendition, r.AudioRendition = s.GetSourceRendition(), s.GetAudioRendition()
+	r.SourceRendition, r.AudioRendition, r.LowLatency = s.GetSourceRendition(), s.GetAudioRendition(), s.GetLowLatency()
 	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
 	r.Recording, r.Meta = describeRecordingSettings(s.GetRecording()), metaOf(s)
 }

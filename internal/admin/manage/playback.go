@@ -71,11 +71,13 @@ type PlaybackToken struct {
 	Playlist string    `json:"playlist_url,omitempty"`
 	Watch    string    `json:"watch_url,omitempty"`
 	Expires  time.Time `json:"expires"`
+
+	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 }
 
 // NewPlaybackToken has the ledger sign one. If an account is named, another's channel is not found.
 func (c Client) NewPlaybackToken(ctx context.Context, account string, request *pb.CreatePlaybackTokenRequest) (PlaybackToken, error) {
-	_, listed, err := c.channel(ctx, account, request.Channel)
+	channel, listed, err := c.channel(ctx, account, request.Channel)
 	if err != nil {
 		return PlaybackToken{}, err
 	}
@@ -90,6 +92,9 @@ func (c Client) NewPlaybackToken(ctx context.Context, account string, request *p
 	}
 	if base := c.addresses(ctx, listed.Gateways).viewers; base != "" {
 		t.Playlist, t.Watch = base+"/t/"+t.Token+route+name+"/index.m3u8", base+"/watch/"+name+"?token="+t.Token
+		if request.Recording == "" {
+			t.LowLatencyURL = channel.lowLatencyBeside(t.Playlist)
+		}
 	}
 	return t, nil
 }

@@ -66,6 +66,14 @@ type Feed struct {
 	LongestWaitMs *int64    `json:"longest_wait_ms"`
 	StallMs       int64     `json:"stall_ms" doc:"The furthest that its segments fell behind real time on their way in, in the last 30 s. 0 if under a second."`
 	Recent        []Segment `json:"recent" doc:"In order of position."`
+
+	LowLatency *LowLatency `json:"low_latency,omitempty" doc:"Absent unless the channel has that setting."`
+}
+
+// LowLatency says how far a feed gets what that setting asks for.
+type LowLatency struct {
+	InParts int      `json:"segments_in_parts"`
+	Delays  []string `json:"delays" doc:"Why segments were shown only whole, or their parts late."`
 }
 
 // A Segment is one of a feed's.

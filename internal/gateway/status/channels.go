@@ -45,6 +45,9 @@ type Decision struct {
 	// Awake is how long the process had run by the decision, less its own pauses.
 	Awake    time.Duration
 	Attempts []scheduler.Trace
+	// LowLatency is the channel's setting. PartsObstacle then says why the segment had no parts, if it had none.
+	LowLatency    bool
+	PartsObstacle string
 	Times
 }
 

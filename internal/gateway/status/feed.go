@@ -93,8 +93,8 @@ func (c *Channels) feed(recent []*segment, paused longPauses, now time.Time) *vi
 	f := &vitals.Feed{
 		AgeMs: now.Sub(newest.Decided).Milliseconds(), Level: newest.Level.String(), Recent: timeline(recent, now),
 		Codecs: strings.Trim(newest.video+","+newest.audio, ","), Width: newest.width, Height: newest.height,
-		KeyframeMs: newest.keyframeInterval.Milliseconds(),
-		Segments:   len(recent), Gaps: len(recent) - len(waits), Kbps: 8 * bytes / ms, FrameRate: float64(frames*100_000/ms) / 100,
+		KeyframeMs: newest.keyframeInterval.Milliseconds(), LowLatency: describeLowLatency(recent),
+		Segments: len(recent), Gaps: len(recent) - len(waits), Kbps: 8 * bytes / ms, FrameRate: float64(frames*100_000/ms) / 100,
 	}
 	f.StallMs = c.stallMs(newest.channel, f.Recent, paused, now)
 	if slices.Sort(waits); len(waits) > 0 {
