@@ -32,6 +32,7 @@ const installScript = `set -e
 	cp "$WEB"/../e2e/testdata/platform/site.ts .
 	"$WEB"/node_modules/.bin/tsc --strict --target es2023 --module nodenext site.ts
 	node --input-type=module > imports.json <<-'END'
+		import "tombola-player"; // As a server that renders the page does.
 		const names = ["tombola-player", "tombola-player/loader", "hls.js", "@noble/ed25519", "@noble/hashes/blake3.js", "@noble/hashes/sha2.js"];
 		const pathOf = (name) => import.meta.resolve(name).replace(/.*(?=\/node_modules)/, "");
 		console.log(JSON.stringify({ imports: Object.fromEntries(names.map((name) => [name, pathOf(name)])) }));

@@ -7,7 +7,7 @@ import { parseIndex, parsePlaylist } from "./playlist.js";
 import { claimOf, verifySegment } from "./proof.js";
 
 /** A gateway holds index.m3u8 for up to 6 s at the start of a broadcast. */
-const indexSilenceMs = 8000;
+const indexWaits = { held: true, expectedMs: 500, silenceMs: 8000 };
 
 /**
  * How far a download has come. Its time runs from the first byte, so a dead gateway does not count as a slow link.
@@ -78,8 +78,7 @@ export class Channel {
 
   /** @param {AbortSignal} signal */
   renditions(signal) {
-    const options = { silenceMs: indexSilenceMs, held: true };
-    return this.#gateways.withFailover(signal, (at) => download(at, "index.m3u8", options).then(parseIndex));
+    return this.#gateways.withFailover(signal, (at) => download(at, "index.m3u8", indexWaits).then(parseIndex));
   }
 
   /**

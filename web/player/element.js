@@ -35,7 +35,10 @@ import { channelOf } from "./source.js";
 /** @type {(state: State | Failure) => PlayerStatus} */
 const withNoVideo = (state) => ({ state, qualities: [], behind: false });
 
-export class TombolaPlayer extends HTMLElement {
+/** A server that renders the page imports this file too, and has no elements. @type {typeof HTMLElement} */
+const BaseElement = globalThis.HTMLElement ?? Object;
+
+export class TombolaPlayer extends BaseElement {
   static observedAttributes = [...addressAttributes, "token", "muted", "controls"];
 
   /** @type {Screen | undefined} */
@@ -167,6 +170,7 @@ export class TombolaPlayer extends HTMLElement {
     if (!isSupported()) return this.fail("unsupported");
     try {
       const address = addressOf(this);
+      if (!address) return;
       this.#player = new Player(this.video, { ...address, token: this.#token }, this.#observer);
       this.setQuality(this.#screen.quality.recall(channelOf(address.name)));
       if (!this.hasAttribute("autoplay")) this.pause();
@@ -229,4 +233,5 @@ export class TombolaPlayer extends HTMLElement {
   }
 }
 
-if (!customElements.get("tombola-player")) customElements.define("tombola-player", TombolaPlayer);
+if (!globalThis.customElements?.get("tombola-player"))
+  globalThis.customElements?.define("tombola-player", TombolaPlayer);

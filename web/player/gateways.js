@@ -137,25 +137,27 @@ export class Gateways {
  * @param {number} [options.silenceMs]
  * @param {boolean} [options.held] the gateway may hold the request, so its silence is no reason to ask another,
  *   unless it is overdue
+ * @param {number} [options.expectedMs] how long it is usually held at most. A gateway that is then silent to a probe
+ *   too may be frozen, so the next one is asked.
  * @param {(loaded: number, total: number) => void} [options.onProgress] called first when the headers arrive
  */
 export async function download(attempt, path, options = {}) {
-  const { held = false, silenceMs = held ? heldSilenceMs : plainSilenceMs, onProgress } = options;
+  const { held = false, expectedMs, silenceMs = held ? heldSilenceMs : plainSilenceMs, onProgress } = options;
   const stop = new AbortController();
   const signal = AbortSignal.any([attempt.signal, stop.signal]);
   /** @type {ReturnType<typeof setTimeout>[]} */
   let timers = [];
   let hedged = false;
+  const hedge = () => {
+    hedged = true;
+    attempt.hedge();
+  };
   /** @param {boolean} hedging */
   const listen = (hedging) => {
     timers.forEach(clearTimeout);
     if (hedged) attempt.spoke();
     hedged = false;
     timers = [setTimeout(() => stop.abort(new Silence("the gateway went silent")), silenceMs)];
-    const hedge = () => {
-      hedged = true;
-      attempt.hedge();
-    };
     if (hedging) timers.push(setTimeout(hedge, attempt.hedgeMs));
   };
   listen(!held || attempt.overdue);
@@ -163,6 +165,10 @@ export async function download(attempt, path, options = {}) {
   let alive = false;
   const probe = async () => (alive = await answers(attempt.base, signal));
   if (path.endsWith(".m3u8")) timers.push(setTimeout(probe, silenceMs - probeMs));
+  if (expectedMs !== undefined) {
+    timers.push(setTimeout(probe, expectedMs));
+    timers.push(setTimeout(() => alive || hedge(), expectedMs + attempt.hedgeMs / 2));
+  }
   try {
     // The browser's cache would give a bad copy again, and make a retry wait for the request that hangs.
     const response = await fetch(attempt.base + path, { signal, cache: "no-store" });

@@ -47,11 +47,13 @@ export class Verifier {
 
   /**
    * Returns settings for `new Hls`, to go after the page's own.
-   * @param {HlsConfig["loader"]} Base what downloads: Hls.DefaultConfig.loader, or the page's own
-   * @returns {Partial<HlsConfig>}
+   * Its types name no release of hls.js, since the page's may be another than this package's.
+   * @param {new (config: never) => object} loader what downloads: Hls.DefaultConfig.loader, or the page's own
+   * @returns {object}
    */
-  config(Base) {
+  config(loader) {
     const verifier = this;
+    const Base = /** @type {HlsConfig["loader"]} */ (loader);
 
     class TokenLoader extends Base {
       /**
@@ -101,11 +103,14 @@ export class Verifier {
       }
     }
 
-    const loaders = /** @type {Partial<HlsConfig>} */ (
-      /** @type {unknown} */ ({ pLoader: TokenLoader, fLoader: SegmentLoader })
-    );
     // Only whole segments are checked, and each of these would have hls.js play something else.
-    return { ...loaders, progressive: false, lowLatencyMode: false, enableInterstitialPlayback: false };
+    return {
+      pLoader: TokenLoader,
+      fLoader: SegmentLoader,
+      progressive: false,
+      lowLatencyMode: false,
+      enableInterstitialPlayback: false,
+    };
   }
 
   /** A playlist may name any host, and no other may be sent the token. @param {string} url */

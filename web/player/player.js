@@ -443,7 +443,7 @@ export class Player {
     if (!this.#buffer || buffered.length === 0) return undefined;
     const last = buffered.end(buffered.length - 1);
     const end = live.over ? last : Math.min(at + this.#lag(live) - this.#pace.delay, last);
-    return { start: buffered.start(0), end: this.#atLiveEdge ? at : Math.max(end, at), at };
+    return { start: Math.min(buffered.start(0), at), end: this.#atLiveEdge ? at : Math.max(end, at), at };
   }
 
   /** @type {(superseded: boolean) => State} */

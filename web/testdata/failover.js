@@ -86,6 +86,21 @@ const cases = {
     asked.a.answer(200);
     await done;
   },
+  async "a request that is held for longer than expected is hedged only if a probe gets no answer"() {
+    for (const frozen of [false, true]) {
+      asked = {};
+      const done = open().withFailover(new AbortController().signal, (at) =>
+        download(at, "", { held: true, expectedMs: 600 }),
+      );
+      await pass(600);
+      if (!frozen) asked.aX.answer(404);
+      await pass(0);
+      await pass(250);
+      assert.equal("b" in asked, frozen);
+      asked[frozen ? "b" : "a"].answer(200);
+      await done;
+    }
+  },
   async "a held request that is itself a hedge is overdue, so a second silent gateway is left too"() {
     asked = {};
     const done = open().withFailover(new AbortController().signal, (at) => download(at, "", { held: at.base !== "a" }));

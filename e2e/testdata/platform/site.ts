@@ -13,6 +13,7 @@ function element({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
   player.on("refused", ({ reason }) => seen.Refusals.push(reason));
   player.on("verified", () => seen.Verified++);
   document.body.append(player);
+  player.pause(); // It has nothing to play yet, which is no error.
   const what = name.includes(".") ? "recording" : "channel";
   const attributes = { "network-key": key, gateway, [what]: name, autoplay: "", muted: "", controls: "" };
   for (const [attribute, value] of Object.entries(attributes)) player.setAttribute(attribute, value);

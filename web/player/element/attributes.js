@@ -8,19 +8,26 @@ import { parseMoment } from "./timeline.js";
 export const addressAttributes = ["network-key", "gateway", "channel", "recording", "start"];
 
 /**
- * Throws an error that names the attribute at fault.
+ * Returns nothing until the page has named a channel or a recording. Throws an error that names an attribute at fault.
  * @param {Element} element
- * @returns {Address}
+ * @returns {Address | undefined}
  */
 export function addressOf(element) {
   const [key, gateway, channel, recording, start] = addressAttributes.map((name) => element.getAttribute(name)?.trim());
-  const network = parseNetworkKey(key, "network-key");
   const name = recording || channel;
-  if (!name) throw new TypeError("channel or recording must say what to play");
+  if (!name) return undefined;
+  const network = parseNetworkKey(key, "network-key");
   if (recording && channelOf(recording) === recording)
     throw new TypeError("recording must be a recording's or a clip's ID");
-  if (!gateway) throw new TypeError("gateway must be the URL of a gateway, or of its cache");
-  return { network, name, gateways: parseGateways(gateway), start: parseMoment(start ?? "") };
+  return { network, name, gateways: parseGateways(gateway ?? ""), start: parseMoment(start ?? "") };
+}
+
+/** A bare host would be taken for a folder beside the page. @param {string} url */
+function parseGateway(url) {
+  if (!/^(https?:|\.{0,2})\//i.test(url)) {
+    throw new TypeError(`gateway must be the URL of a gateway or its cache, such as https://HOST, and not "${url}"`);
+  }
+  return new URL(url.replace(/\/*$/, "/"), location.href).href;
 }
 
 /**
@@ -28,7 +35,7 @@ export function addressOf(element) {
  * @param {string} list
  */
 function parseGateways(list) {
-  const [preferred, ...others] = list.split(/\s+/).map((url) => new URL(url.replace(/\/*$/, "/"), location.href).href);
+  const [preferred, ...others] = list.split(/\s+/).map(parseGateway);
   const spares = others.map((base) => ({ base, order: Math.random() })).sort((a, b) => a.order - b.order);
   return [preferred, ...spares.map((spare) => spare.base)];
 }
