@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"cmp"
-	"log/slog"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -19,24 +18,19 @@ func (p *Pipeline) LowLatency(name string) bool {
 	return channel != nil && channel.Settings.GetLowLatency()
 }
 
-// hasParts reports whether a segment is made in parts, given the first that came of it.
-func (p *Pipeline) hasParts(t *transcoding, first segment.Snapshot) bool {
-	if !t.channel.Settings.GetLowLatency() {
-		return false
-	}
-	obstacle := cmp.Or(validate.PartsObstacle(t.Header, t.Ladder), p.Fleet.Load().PartsObstacle)
+// partsObstacle says why a segment is not made in parts, given the first that came of it. It is empty if it is.
+func (p *Pipeline) partsObstacle(t *transcoding, first segment.Snapshot) string {
 	switch {
+	case !t.channel.Settings.GetLowLatency():
+		return "its channel does not have low_latency"
 	case len(t.Ladder) == 0:
-		obstacle = "its channel transcodes nothing, and the source has no parts"
+		return "its channel transcodes nothing, and the source has no parts"
 	case first.Trailer != nil:
-		obstacle = "it came all at once"
+		return "it came all at once, as an upload does, or a stream after a stall"
 	case !t.in.Delegated && first.Mark == nil:
-		obstacle = "its publisher signs no marks; upgrade it"
+		return "its publisher signed no marks; if that goes on, upgrade it"
 	}
-	if obstacle != "" {
-		slog.Debug("a segment of a low-latency channel has no parts", "channel", t.Header.Channel, "position", t.Header.Position, "cause", obstacle)
-	}
-	return obstacle == ""
+	return cmp.Or(validate.PartsObstacle(t.Header, t.Ladder), p.Fleet.Load().PartsObstacle)
 }
 
 // markParts adds the parts that a chunk finishes. The outline must have taken the chunk.

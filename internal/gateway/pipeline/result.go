@@ -35,6 +35,7 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 	p.Channels.Note(&status.Decision{
 		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: price(renditions),
 		Awake: p.Awake(), Attempts: t.Attempts, Times: t.times,
+		LowLatency: t.channel.Settings.GetLowLatency(), PartsObstacle: t.partsObstacle,
 	})
 	return r
 }

@@ -48,6 +48,8 @@ type transcoding struct {
 	// delegated is in's, which the goroutine of its parts must not read.
 	delegated bool
 	parts     partState
+	// partsObstacle is for the channel's health.
+	partsObstacle string
 	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
 	earlierInput *playlist.PartInput
 }
@@ -77,7 +79,8 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }; slices.ContainsFunc(t.Ladder, needless) {
 		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
 	}
-	t.InParts = p.hasParts(t, first)
+	t.partsObstacle = p.partsObstacle(t, first)
+	t.InParts = t.partsObstacle == ""
 	return t, nil
 }
 
