@@ -79,15 +79,20 @@ func findInstallation() (*installation, error) {
 	return in, nil
 }
 
-// openSandboxed confines all later processes to the files that this build loads, and identifies it there.
-func (in *installation) openSandboxed(ctx context.Context) (Build, error) {
+// useSandbox confines all later processes to the files that this build loads.
+func (in *installation) useSandbox() error {
 	plain := in.ffmpeg
 	plain.preload = nil
 	files, err := trace(plain, anyLibrary)
-	if err != nil {
-		return Build{}, err
+	if err == nil {
+		in.sandbox, err = newSandbox(append(files, in.path))
 	}
-	if in.sandbox, err = newSandbox(append(files, in.path)); err != nil {
+	return err
+}
+
+// openSandboxed identifies the build in its sandbox.
+func (in *installation) openSandboxed(ctx context.Context) (Build, error) {
+	if err := in.useSandbox(); err != nil {
 		return Build{}, err
 	}
 	build, err := in.identify(ctx)
