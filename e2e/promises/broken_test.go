@@ -53,7 +53,6 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/deadlines/deadlines.go", Old: "Gap = 3 * SegmentLength", New: "Gap = 9 * time.Second"},
-		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
 		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline/process.go", Old: "if in.Overdue > 0 {", New: "if false {"},

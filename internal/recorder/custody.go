@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -135,7 +135,7 @@ func (r *Recorder) expired(seg *segment) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c, lifetime := r.channels[seg.channel], seg.entry.Until-seg.at
-	return c == nil || c.next.RestoreEpoch != seg.epoch || c.clock > (seg.entry.Until+lifetime).Add(playlist.Deadline)
+	return c == nil || c.next.RestoreEpoch != seg.epoch || c.clock > (seg.entry.Until+lifetime).Add(deadlines.Gap)
 }
 
 // spool moves a segment from memory to the disk, and reports whether it did so before its custody ended. A recorder that stops tries once.

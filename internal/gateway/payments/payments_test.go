@@ -16,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -332,10 +333,10 @@ func bookIsReplaced(t *testing.T) {
 }
 
 func TestTicketCanBeVoidedThoughItsWorkerWithholdsToTheEnd(t *testing.T) {
-	const longestSegment, senderSlack, gapAfter, cancelTimeout = 2500 * time.Millisecond, time.Second, 6 * time.Second, 8 * time.Second
+	const longestSegment, senderSlack, cancelTimeout = 2500 * time.Millisecond, time.Second, 8 * time.Second
 	s := newShop(1e9)
 	round := time.Duration(s.rules.GetRoundMs()) * time.Millisecond
-	require.GreaterOrEqual(t, time.Duration(s.margin())*round, longestSegment+senderSlack+gapAfter+cancelTimeout+round)
+	require.GreaterOrEqual(t, time.Duration(s.margin())*round, longestSegment+senderSlack+deadlines.Gap+cancelTimeout+round)
 }
 
 func TestTrimVoidsOnlyWhatIsBeyondThePrice(t *testing.T) {

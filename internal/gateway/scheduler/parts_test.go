@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -162,7 +163,7 @@ func TestARulingOnTheWholeOutputClearsTheHonestPartysPart(t *testing.T) {
 	o, log := w.streamParts(true)
 	_, first := w.holder(o)
 	first.spoilPart, first.wrong = wrongPart(5), true
-	w.run(segmentTime + gapAfter)
+	w.run(segmentTime + deadlines.Gap)
 	require.Equal(t, 4, log.accused, "each party's last part, and its whole output")
 	require.Equal(t, 2, log.cleared)
 }

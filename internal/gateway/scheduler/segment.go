@@ -5,21 +5,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// A segment is listed with the renditions it has at settleAfter, and is a gap if it has none at gapAfter.
+	// A segment is listed with the renditions it has at settleAfter, and is a gap if it has none at deadlines.Gap.
 	// Players punish a missing rendition more than a late one, so a task that is on time has until lastCall.
-	settleAfter = 4 * time.Second
-	lastCall    = 5200 * time.Millisecond
+	settleAfter = deadlines.Late
+	lastCall    = deadlines.Gap - 800*time.Millisecond
 	// Past that, a segment's first output waits endingGrace for the rest of its attempt, while leastToList is left.
 	endingGrace, leastToList = 100 * time.Millisecond, 300 * time.Millisecond
 	// A listing waits for the answer to a cancel until at most this long after the cancel.
 	answerGrace = time.Second
-	gapAfter    = 6 * time.Second
 )
 
 type stage uint8
@@ -267,9 +267,9 @@ func (s *Scheduler) settle(seg *Segment) {
 		}
 	}
 	if ending && s.now.Sub(seg.outputAt) < endingGrace {
-		limit = gapAfter - leastToList
+		limit = deadlines.Gap - leastToList
 	}
-	if age := seg.age(s.now); open == 0 || age >= gapAfter || (have > 0 || seg.StandsAlone) && age >= limit {
+	if age := seg.age(s.now); open == 0 || age >= deadlines.Gap || (have > 0 || seg.StandsAlone) && age >= limit {
 		s.finish(seg)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -14,8 +13,6 @@ import (
 
 // Limits and times that every replica must agree on.
 const (
-	// Deadline is the age at which an undecided segment becomes a gap.
-	Deadline = deadlines.Gap
 	// Silence is how long a broadcast may open nothing before viewers are told that it ended.
 	Silence = time.Minute
 	// Afterlife is how long after its Until an entry is still known, though not listed.
