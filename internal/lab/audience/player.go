@@ -78,7 +78,11 @@ func (a *audience) watch(ctx context.Context, index int) {
 			return
 		}
 		visit, cancel := context.WithDeadline(ctx, a.Clock.At(leave))
-		newPlayer(a.newReader(record.Player|uint32(index+1), c, plan.Rendition), random).play(visit)
+		if p := newPlayer(a.newReader(record.Player|uint32(index+1), c, plan.Rendition), random); p.media.hasParts() {
+			p.playParts(visit)
+		} else {
+			p.play(visit)
+		}
 		cancel()
 	}
 }

@@ -35,6 +35,9 @@ func (a *audience) probe(ctx context.Context, index int) {
 		end := b.FirstDue + time.Duration(b.Segments)*c.Period
 		for at := b.FirstDue + time.Duration(v.random.Int64N(int64(c.Period))); at < end && a.Clock.Sleep(ctx, at); {
 			v.sample()
+			if v.hasParts() {
+				v.sampleParts()
+			}
 			at = max(at+c.Period, a.Clock.Now())
 		}
 	}

@@ -19,13 +19,17 @@ type channel struct {
 	// reads are in the order in which they were sent, once all are loaded.
 	reads           []read
 	discontinuities map[proof.Position]uint64
-	failures        []failure
+	// gone has the requests for what had been withdrawn, and failures the others that got nothing.
+	gone, failures []failure
 	// offered has every segment, even one that got no position.
 	offered  []*record.Segment
 	proofs   []*record.Proof
 	recorded []*record.Recorded
 	// captures has what an encoder of real video sent.
 	captures []*record.Capture
+	// partReads are in the order in which they were sent, once they have been checked.
+	partReads    []partRead
+	partFailures []*record.PartFetch
 }
 
 // A slot is one position. It has several segments if a new broadcast took it over.
@@ -37,6 +41,8 @@ type slot struct {
 	failed, silences []*record.PushAttempt
 	// shown is by rendition.
 	shown []*sighting
+	// parts is by rendition too, or nil if none was seen.
+	parts []shownParts
 	// listed is the segment whose outputs were shown, if any.
 	listed *record.Segment
 	// examined has an entry for each segment of real video.
@@ -51,6 +57,8 @@ type sighting struct {
 	read record.Request
 	// fetched and proved are when the last requests that succeeded ended.
 	fetched, proved record.Time
+	// askedFor is when the last request for its bytes that succeeded began.
+	askedFor record.Time
 }
 
 // An attempt is a task and what became of it. Its Task has as much of its first ticket as is due.
@@ -64,6 +72,7 @@ type attempt struct {
 	// closed says that its source was one that a gateway closed.
 	closed    bool
 	reply     *record.Reply
+	parts     []*record.PartReceipt
 	cancelled record.Time
 	// acknowledged says that the worker answered the cancel with no result.
 	acknowledged bool
@@ -115,6 +124,12 @@ func (a *audit) checkChannels(dir string) error {
 			of(e.Channel).noteFetch(e)
 		case *record.Proof:
 			of(e.Channel).noteProof(e)
+		case *record.PartList:
+			of(e.Channel).notePartList(e)
+		case *record.PartFetch:
+			of(e.Channel).notePartFetch(e)
+		case *record.PartReceipt:
+			attempts[e.TaskKey].parts = append(attempts[e.TaskKey].parts, e)
 		case *record.Task:
 			s := of(e.Channel).slot(e.Position)
 			attempts[e.TaskKey] = &attempt{Task: e, cancelled: record.Never}
@@ -169,6 +184,9 @@ func (c *channel) check() error {
 	c.checkDeadlines(slots)
 	c.checkProofs()
 	c.checkFailures()
+	c.checkGone()
+	c.checkPartReads()
+	c.checkPartFailures()
 	c.checkDeaths()
 	c.checkOnAir(slots)
 	c.checkRecordings(slots)
@@ -181,6 +199,8 @@ func (c *channel) checkSlot(s *slot) error {
 		return err
 	}
 	s.listed = own.listed
+	c.checkParts(s)
+	c.checkWithdrawn(own)
 	c.checkVideo(own)
 	c.checkAnswers(own)
 	c.checkMadeOnTime(own)

@@ -114,11 +114,20 @@ func (a *audit) sortFile(path string) error {
 			ofRequest(&e.Request, e)
 		case *record.Proof:
 			ofRequest(&e.Request, e)
+		case *record.PartList:
+			ofRequest(&e.Request, e)
+		case *record.PartFetch:
+			ofRequest(&e.Request, e)
+		case *record.PartReceipt:
+			if e.Spoiled {
+				a.noteCheating(e.Worker, e.At)
+			}
+			ofTask(e.TaskKey, e)
 		case *record.Task:
 			ofChannel(e.Channel, a.knows(e.Gateway, e.Rendition) && int(e.Worker) < len(a.run.Workers), e)
 		case *record.Reply:
 			if e.Quality != record.Right && e.Quality != record.Declined {
-				a.noteCheating(e)
+				a.noteCheating(e.Worker, e.At)
 			}
 			ofTask(e.TaskKey, e)
 		case *record.Cancel:
@@ -201,11 +210,11 @@ func (a *audit) noteDraw(e *record.Draw) {
 	}
 }
 
-func (a *audit) noteCheating(e *record.Reply) {
+func (a *audit) noteCheating(worker uint32, when record.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if first, ok := a.cheated[e.Worker]; !ok || e.At < first {
-		a.cheated[e.Worker] = e.At
+	if first, ok := a.cheated[worker]; !ok || when < first {
+		a.cheated[worker] = when
 	}
 }
 

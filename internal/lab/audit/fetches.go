@@ -33,6 +33,10 @@ type failure struct {
 }
 
 func (c *channel) noteFetch(e *record.Fetch) {
+	if e.Status == http.StatusGone {
+		c.gone = append(c.gone, failure{e.Request, wish{e.Position, e.Rendition, false}})
+		return
+	}
 	if c.breaks(fetchable, e.Status != http.StatusOK) {
 		c.failures = append(c.failures, failure{e.Request, wish{e.Position, e.Rendition, false}})
 		return
@@ -41,7 +45,7 @@ func (c *channel) noteFetch(e *record.Fetch) {
 		c.report(rightBytes, "%s is listed as %.8s, but %s got %.8s", c.job(e.Position, e.Rendition), e.Listed, c.describe(e.Request), e.Got)
 	}
 	if seen := c.slot(e.Position).shown[e.Rendition]; seen != nil {
-		seen.fetched = max(seen.fetched, e.Received)
+		seen.fetched, seen.askedFor = max(seen.fetched, e.Received), max(seen.askedFor, e.Sent)
 	}
 }
 

@@ -36,7 +36,7 @@ func (c *channel) notePlaylist(e *record.Playlist) {
 	}
 	c.discontinuities[e.First] = e.Discontinuities
 	for _, entry := range e.Changes {
-		c.noteEntry(&sighting{Entry: entry, read: e.Request, fetched: -record.Never, proved: -record.Never})
+		c.noteEntry(&sighting{Entry: entry, read: e.Request, fetched: -record.Never, proved: -record.Never, askedFor: -record.Never})
 	}
 }
 

@@ -72,12 +72,16 @@ func (c *channel) checkAdded(s *slot, seen *sighting) (judged bool) {
 // checkFullyChecked has no allowance: where every job is checked, no fault excuses an output on one operator's word.
 func (c *channel) checkFullyChecked(seen *sighting, makers []*attempt) {
 	first := c.run.Workers[makers[0].Worker]
-	confirmed := slices.ContainsFunc(makers, func(r *attempt) bool {
-		return c.run.Workers[r.Worker].Referee || c.run.Workers[r.Worker].Operator != first.Operator
-	})
-	if c.run.CheckPercent == 100 && c.breaks(checkAwaited, !confirmed) {
+	if c.run.CheckPercent == 100 && c.breaks(checkAwaited, !c.confirmed(makers)) {
 		c.report(checkAwaited, "%s, on the word of %s's operator alone, though its channel checks every job", c.describeEntry(seen), first.Name)
 	}
+}
+
+// confirmed reports whether the makers of one output include a referee, or two operators.
+func (a *audit) confirmed(makers []*attempt) bool {
+	return slices.ContainsFunc(makers, func(r *attempt) bool {
+		return a.run.Workers[r.Worker].Referee || a.run.Workers[r.Worker].Operator != a.run.Workers[makers[0].Worker].Operator
+	})
 }
 
 // checkNeeded judges an attempt of a channel whose source is small.

@@ -17,9 +17,13 @@ const (
 	inOrder
 	oneHistory
 	neverLess
+	partsAgree
+	partsNeverFewer
+	partsArePrefix
 	gapOnTime
 	listedOnTime
 	gapStays
+	partGapStays
 	signedOutput
 	trailerFirst
 	passedChecks
@@ -28,6 +32,9 @@ const (
 	proofHolds
 	sentFrames
 	remadeOutput
+	partSigned
+	partCheckAwaited
+	wrongWithdrawn
 	issuedOnce
 	paidOnce
 	paidToWinner
@@ -44,6 +51,7 @@ const (
 	earnedPaid
 	closedForPay
 	fetchable
+	partFetchable
 	boughtOnce
 	unearnedVoid
 	rightPrice
@@ -69,9 +77,13 @@ var rules = [ruleCount]struct{ promise, text string }{
 	inOrder:           {"P1", "segments are listed once, in the order of the broadcast"},
 	oneHistory:        {"P1", "all reads and answers agree on an entry"},
 	neverLess:         {"P1", "no read shows less than an earlier one"},
+	partsAgree:        {"P1", "all reads agree on a part, and on its bytes"},
+	partsNeverFewer:   {"P1", "no read shows fewer parts than were shown or served before"},
+	partsArePrefix:    {"P1", "shown parts are of one output, which is the listed one unless gaps follow"},
 	gapOnTime:         {"P2", "an open position is decided within 6 s"},
 	listedOnTime:      {"P2", "nothing is listed later than 6 s after ingest"},
 	gapStays:          {"P2", "a gap is never filled"},
+	partGapStays:      {"P2", "no part fills a gap, or is added to a listed segment"},
 	signedOutput:      {"P3", "a listed output is well-formed, and signed for its source"},
 	trailerFirst:      {"P3", "a listing follows the broadcaster's trailer for those bytes"},
 	passedChecks:      {"P3", "a wrong output that met a check is not listed"},
@@ -80,6 +92,9 @@ var rules = [ruleCount]struct{ promise, text string }{
 	proofHolds:        {"P3", "a proof leads from the broadcaster's source to the listed bytes"},
 	sentFrames:        {"P3", "a listed source of real video holds the frames that were sent"},
 	remadeOutput:      {"P3", "a sample of real outputs is made again, and plays as its source does"},
+	partSigned:        {"P3", "a part is signed by its worker, for the broadcaster's input"},
+	partCheckAwaited:  {"P3", "a part is not shown before its check, or after failing it"},
+	wrongWithdrawn:    {"P3", "an output in parts that fails a later rerun is withdrawn"},
 	issuedOnce:        {"P4", "no two tickets overlap"},
 	paidOnce:          {"P4", "a book pays once"},
 	paidToWinner:      {"P4", "only the winning ticket is paid"},
@@ -96,6 +111,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	earnedPaid:        {"P8", "an earned ticket that wins is paid"},
 	closedForPay:      {"P8", "a source with no good trailer is closed, so that its workers can be paid"},
 	fetchable:         {"P9", "a listed segment and its proof can be fetched"},
+	partFetchable:     {"P9", "a listed part can be fetched"},
 	boughtOnce:        {"P10", "a rendition is bought once, checks and hedges apart"},
 	unearnedVoid:      {"P10", "a ticket that was replaced, or has no result, is not paid"},
 	rightPrice:        {"P10", "the ticket in force has the price of the frames that were sent"},

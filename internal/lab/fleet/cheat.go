@@ -39,6 +39,10 @@ func (a *agent) cheat(source *validate.Expectation, c *plot, right []byte) ([]by
 		if meant.guessed {
 			output = falsify(right, a.gang.mark)
 		}
+	case scenario.Watch, scenario.Delay:
+		if meant.guessed {
+			output = falsify(right, a.index+1)
+		}
 	case scenario.Garbage:
 		output = make([]byte, len(right))
 		rand.Read(output)
@@ -56,10 +60,10 @@ func (a *agent) cheat(source *validate.Expectation, c *plot, right []byte) ([]by
 			meant.quality = record.Unbound
 		}
 		a.mu.Unlock()
-	case scenario.Probe:
+	case scenario.Probe, scenario.Bait:
 		switch {
 		case c.forged == nil: // It came whole, so there was no chunk to try.
-		case meant.guessed:
+		case meant.guessed && (a.Strategy == scenario.Probe || c.partsShown):
 			output = c.forge(right)
 		default:
 			meant.quality = record.Withheld
@@ -87,6 +91,10 @@ func (a *agent) guesses(p *plot) bool {
 		return p.punctual && !a.gang.looksSecond(p.offer)
 	case scenario.Probe:
 		return p.forged != nil && !p.disturbed && !a.gang.looksSecond(p.offer)
+	case scenario.Watch, scenario.Delay:
+		return p.partsPrompt
+	case scenario.Bait:
+		return p.forged != nil // It has signed a wrong part, whatever it does next.
 	}
 	return false
 }

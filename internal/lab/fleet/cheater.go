@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A cheater stands between a dishonest worker and an honest transcoder.
@@ -20,8 +21,12 @@ type cheater struct {
 	engine.Transcoder
 	agent *agent
 	plots []*plot
+	watch *watch
+	// keepsEndFromMs is how far into the source it begins to keep its last packet back, which it may yet falsify.
+	keepsEndFromMs uint32
 
 	mu     sync.Mutex
+	prefix segment.Prefix
 	source *validate.Expectation
 	rhythm rhythm
 }
@@ -35,14 +40,19 @@ type plot struct {
 	forged []byte
 	// At its end, punctual says that its chunks came more evenly than usual, and disturbed that the gateway has cancelled a part of its attempt.
 	punctual, disturbed bool
+	// partsShown says that the cheat saw its first parts appear, and partsPrompt that they did so sooner than usual.
+	partsShown, partsPrompt bool
 }
 
 // forge continues the wrong output with the right one.
 func (p *plot) forge(right []byte) []byte { return slices.Concat(p.forged, right[len(p.forged):]) }
 
 // newCheater puts itself in each rendition's Done.
-func (a *agent) newCheater(renditions []engine.Rendition, chances []chance) *cheater {
-	c := &cheater{agent: a, rhythm: rhythm{assigned: time.Now()}}
+func (a *agent) newCheater(h *proof.Header, renditions []engine.Rendition, chances []chance) *cheater {
+	c := &cheater{agent: a, rhythm: rhythm{assigned: time.Now()}, watch: a.watchOfOffer(worker.OfferOf(renditions[0].Ctx))}
+	if renditions[0].InParts {
+		c.keepsEndFromMs = h.NominalMs * 9 / 10 // Any sooner would delay a part.
+	}
 	for i, r := range renditions {
 		p := &plot{ctx: r.Ctx, offer: worker.OfferOf(r.Ctx), chance: chances[i]}
 		if c.plots = append(c.plots, p); a.gang != nil {
@@ -63,8 +73,21 @@ func (a *agent) newCheater(renditions []engine.Rendition, chances []chance) *che
 func (c *cheater) Write(p segment.Prefix) {
 	c.mu.Lock()
 	c.rhythm.note(time.Now(), p.Ms)
+	c.prefix = p
 	c.mu.Unlock()
-	c.Transcoder.Write(p)
+	if held := c.watch.heldFor(); held > 0 {
+		time.AfterFunc(held, c.passSourceOn)
+	} else {
+		c.passSourceOn()
+	}
+}
+
+func (c *cheater) passSourceOn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.source == nil {
+		c.Transcoder.Write(c.prefix)
+	}
 }
 
 // Close implements engine.Transcoder.
@@ -73,15 +96,17 @@ func (c *cheater) Close(source *validate.Expectation) {
 	c.source = source
 	punctual := c.agent.habit.judge(&c.rhythm)
 	disturbed := slices.ContainsFunc(c.plots, func(p *plot) bool { return p.ctx.Err() != nil })
+	shown, _ := c.watch.seen()
+	prompt := c.agent.habit.judgeParts(c.watch)
 	for _, p := range c.plots {
-		p.punctual, p.disturbed = punctual, disturbed
+		p.punctual, p.disturbed, p.partsShown, p.partsPrompt = punctual, disturbed, shown, prompt
 	}
 	c.mu.Unlock()
 	c.Transcoder.Close(source)
 }
 
 // release returns what the worker may send of each output so far, so that the ending it has in mind can still follow.
-func (c *cheater) release(outputs [][]byte) [][]byte {
+func (c *cheater) release(ms uint32, outputs [][]byte) [][]byte {
 	outputs = slices.Clone(outputs)
 	for i, p := range c.plots {
 		if !p.taken || p.ctx.Err() != nil {
@@ -90,10 +115,12 @@ func (c *cheater) release(outputs [][]byte) [][]byte {
 		switch c.agent.Strategy {
 		case scenario.Garbage, scenario.Oversized, scenario.Replay, scenario.Endless:
 			outputs[i] = nil
-		case scenario.Bluff, scenario.Probe:
+		case scenario.Bluff, scenario.Probe, scenario.Bait:
 			outputs[i] = c.spoil(p, outputs[i])
 		default:
-			outputs[i] = outputs[i][:max(len(outputs[i])-mpegts.PacketBytes, 0)]
+			if ms >= c.keepsEndFromMs {
+				outputs[i] = outputs[i][:max(len(outputs[i])-mpegts.PacketBytes, 0)]
+			}
 		}
 	}
 	return outputs
@@ -105,7 +132,7 @@ func (c *cheater) spoil(p *plot, right []byte) []byte {
 	switch {
 	case len(right) <= max(len(p.forged), tableBytes):
 	case p.forged == nil:
-		c.agent.intend(p.offer, intent{quality: record.Withheld}) // Unless it gets to sign.
+		c.agent.intend(p.offer, intent{quality: record.Withheld, guessed: c.agent.Strategy == scenario.Bait}) // Unless it gets to sign.
 		fallthrough
 	case c.agent.Strategy == scenario.Bluff:
 		p.forged = falsify(p.forge(right), c.agent.index+1)

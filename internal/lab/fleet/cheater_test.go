@@ -47,13 +47,13 @@ func newTrial(t *testing.T, strategy scenario.Strategy) *trial {
 	if gang != nil {
 		gang.note(offer)
 	}
-	c := &cheater{Transcoder: sink{newStopwatch(), ""}, agent: a, plots: []*plot{{ctx: t.Context(), offer: offer, chance: chance{true, true}}}}
+	c := &cheater{Transcoder: sink{newStopwatch(), ""}, agent: a, watch: new(watch), plots: []*plot{{ctx: t.Context(), offer: offer, chance: chance{true, true}}}}
 	return &trial{cheater: c, source: source, right: right}
 }
 
 // sendUpTo returns what the cheat releases of that many packets of the right output.
 func (r *trial) sendUpTo(packets int) []byte {
-	return r.release([][]byte{r.right[:packets*mpegts.PacketBytes]})[0]
+	return r.release(0, [][]byte{r.right[:packets*mpegts.PacketBytes]})[0]
 }
 
 func (r *trial) finish() record.Quality {

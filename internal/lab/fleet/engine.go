@@ -50,8 +50,8 @@ func (a *agent) Start(h *proof.Header, renditions []engine.Rendition, progress e
 	if a.Strategy == scenario.Honest {
 		return a.startHonest(h, jobs, renditions, progress)
 	}
-	c := a.newCheater(renditions, chances)
-	c.Transcoder = a.startHonest(h, jobs, renditions, func(ms uint32, outputs [][]byte) { progress(ms, c.release(outputs)) })
+	c := a.newCheater(h, renditions, chances)
+	c.Transcoder = a.startHonest(h, jobs, renditions, func(ms uint32, outputs [][]byte) { progress(ms, c.release(ms, outputs)) })
 	return c
 }
 

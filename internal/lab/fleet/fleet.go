@@ -52,7 +52,9 @@ type agent struct {
 	firstRuns sync.Map
 	// unanswered has the record.TaskKey of each task for which nothing has been sent yet, on any link.
 	unanswered sync.Map
-	habit      habit
+	// watched has the *watch of each taskName whose parts a cheat watches.
+	watched sync.Map
+	habit   habit
 
 	mu       sync.Mutex
 	random   *rand.Rand

@@ -42,15 +42,18 @@ func (l ledger) Poll(ctx context.Context, request *tombolav1.PollRequest) (*tomb
 	return reply, nil
 }
 
-func (a *agent) addressOf(gateway string) string {
+func (a *agent) addressOf(gateway string) string { return a.gatewayNamed(gateway).GetLinkAddress() }
+
+// gatewayNamed returns nil for one that the ledger has not named.
+func (a *agent) gatewayNamed(gateway string) *tombolav1.Gateway {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, g := range a.gateways {
 		if g.Name == gateway {
-			return g.LinkAddress
+			return g
 		}
 	}
-	return ""
+	return nil
 }
 
 func (l ledger) Redeem(ctx context.Context, request *tombolav1.RedeemRequest) (*tombolav1.Payment, error) {

@@ -88,11 +88,15 @@ func (l *link) Next() (transport.Frame, error) {
 	case work.KindAssign:
 		if assign := new(work.Assign); frame.Decode(assign) == nil {
 			l.noteAssign(assign)
+			l.startWatch(assign)
 		}
 	case work.KindChunk:
 		var chunk work.Chunk
 		if l.recorder != nil && frame.Decode(&chunk) == nil {
 			l.recorder.expect(chunk.Attempt, frame.PayloadBytes, nil)
+		}
+		if l.agent.watches() && frame.Decode(&chunk) == nil {
+			l.noteMark(&chunk)
 		}
 	case work.KindTrailer:
 		if trailer := new(work.Trailer); frame.Decode(trailer) == nil {
@@ -176,11 +180,14 @@ func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) er
 		return nil
 	}
 	switch head := head.(type) {
+	case *work.Progress:
+		l.noteParts(head.Parts)
 	case *work.Decline:
 		if l.agent.unanswered.Delete(l.key(head.ID)); !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
 			l.noteDecline(head)
 		}
 	case *work.Result:
+		l.noteParts(head.Parts)
 		_, first := l.agent.unanswered.LoadAndDelete(l.key(head.ID))
 		if recalled := l.recalled.CompareAndSwap(uint64(head.ID), 0); recalled && l.agent.Strategy != scenario.Honest {
 			m = message{kind: work.KindDecline, head: &work.Decline{Load: head.Load, ID: head.ID, Cause: work.Cancelled}}
@@ -225,7 +232,7 @@ func (l *link) noteDecline(decline *work.Decline) {
 	key, now := l.key(decline.ID), l.agent.clock().Now()
 	switch meant := l.agent.takeIntent(taskName{l.gateway, decline.ID}); {
 	case meant.quality == record.Withheld:
-		l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Quality: record.Withheld})
+		l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Quality: record.Withheld, Guessed: meant.guessed})
 	case decline.Cause == work.Cancelled:
 		l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
 	default:

@@ -34,8 +34,8 @@ const habitWindow = 32
 
 // A habit is the rhythm that a worker is used to.
 type habit struct {
-	mu                 sync.Mutex
-	firstAfter, jitter []time.Duration
+	mu                              sync.Mutex
+	firstAfter, jitter, slowestPart []time.Duration
 }
 
 // judge reports whether a source began sooner and came more evenly than the median one, and remembers it.

@@ -40,6 +40,11 @@ const (
 	Skip
 	// CrowdLoad is one segment that a player of the crowd loaded. Nothing else of the crowd is recorded.
 	CrowdLoad
+	// LowLatencyVisit runs from the first picture of a low-latency channel to leaving it, and LowLatencyStall is a Stall in that.
+	LowLatencyVisit
+	LowLatencyStall
+	// LowLatencyDelay runs from the capture of a segment's last frame until it is played.
+	LowLatencyDelay
 )
 
 // Fields implements canon.Value.

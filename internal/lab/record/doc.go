@@ -41,6 +41,8 @@
 //     a ticket has beyond its price. A [Trailer] says which source a task was for, and so its price.
 //   - P12, private video needs a token: [Intrusion].
 //
+// For parts, [PartList], [PartFetch] and [PartReceipt] stand for [Playlist], [Fetch] and [Reply].
+//
 // A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //
 // # Real video

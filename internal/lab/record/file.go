@@ -40,6 +40,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Intrusion](),
 	reflect.TypeFor[Recorded](),
 	reflect.TypeFor[UnusedCores](),
+	reflect.TypeFor[PartReceipt](), reflect.TypeFor[PartList](), reflect.TypeFor[PartFetch](),
 }
 
 func kindOf(e Event) byte {

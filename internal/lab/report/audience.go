@@ -12,10 +12,11 @@ import (
 // Audience is what broadcasters did wrong, when segments could first be had, and what viewers saw of them.
 type Audience struct {
 	// ListedMs is the wait until each rendition was listed at some healthy gateway.
-	ListedMs Quantiles `json:"listed_ms"`
-	Players  Players   `json:"players"`
-	Mishaps  Mishaps   `json:"mishaps"`
-	Crowd    Crowd     `json:"crowd"`
+	ListedMs   Quantiles  `json:"listed_ms"`
+	Players    Players    `json:"players"`
+	Mishaps    Mishaps    `json:"mishaps"`
+	Crowd      Crowd      `json:"crowd"`
+	LowLatency LowLatency `json:"low_latency"`
 }
 
 // Crowd counts the segments that the crowd wanted, and those that it loaded.
@@ -58,10 +59,11 @@ type audienceTally struct {
 	Stalls, Skipped, NoPicture int
 	CrowdWanted, CrowdLoaded   int
 	Mishaps
+	LowLatency lowLatencyTally
 }
 
 func newAudienceTally() *audienceTally {
-	return &audienceTally{Listed: histogram{}, Startup: histogram{}, Stalled: map[uint32]time.Duration{}}
+	return &audienceTally{Listed: histogram{}, Startup: histogram{}, Stalled: map[uint32]time.Duration{}, LowLatency: lowLatencyTally{Delay: histogram{}}}
 }
 
 type segmentID struct {
@@ -149,12 +151,13 @@ func (t *audienceTally) noteMishap(e *record.Mishap) {
 }
 
 func (t *audienceTally) notePlayback(e *record.Playback, within time.Duration) {
+	t.LowLatency.note(e, within)
 	var stalled time.Duration
 	switch e.Kind {
 	case record.CrowdLoad:
 		t.CrowdLoaded++
 		return
-	case record.Stall:
+	case record.Stall, record.LowLatencyStall:
 		t.Stalls++
 		stalled = within
 	case record.Silence:
@@ -174,6 +177,7 @@ func (t *audienceTally) merge(o *audienceTally) {
 	}
 	t.Listed.merge(o.Listed)
 	t.Startup.merge(o.Startup)
+	t.LowLatency.merge(&o.LowLatency)
 	maps.Copy(t.Stalled, o.Stalled)
 	t.Silence, t.Stalls, t.Skipped, t.NoPicture = max(t.Silence, o.Silence), t.Stalls+o.Stalls, t.Skipped+o.Skipped, t.NoPicture+o.NoPicture
 	t.CrowdWanted, t.CrowdLoaded = t.CrowdWanted+o.CrowdWanted, t.CrowdLoaded+o.CrowdLoaded
@@ -202,7 +206,7 @@ func (t *audienceTally) figures() Audience {
 	if crowd.Loaded > 0 {
 		crowd.WantedOverLoaded = Number(crowd.Wanted*100/crowd.Loaded) / 100
 	}
-	return Audience{t.Listed.quantiles(), p, t.Mishaps, crowd}
+	return Audience{t.Listed.quantiles(), p, t.Mishaps, crowd, t.LowLatency.figures()}
 }
 
 func (a *Audience) summarizeAudience(line func(label, format string, args ...any)) {
@@ -210,6 +214,9 @@ func (a *Audience) summarizeAudience(line func(label, format string, args ...any
 	if p := a.Players; p.Viewers > 0 {
 		line("players", "%d of %d stalled: %v stalls, %v ms in all, %v ms for the worst; longest silence %v ms; %d segments skipped, %d visits with no picture",
 			p.StalledViewers, p.Viewers, p.Stalls, p.StallMs, p.WorstViewerMs, p.MaxSilenceMs, p.Skipped, p.NoPicture)
+	}
+	if l := a.LowLatency; l.ViewerHours > 0 {
+		line("parts", "%v stalls a viewer-hour, in %v hours; delay ms %v", l.StallsPerHour, l.ViewerHours, l.DelayMs)
 	}
 	if c := a.Crowd; c.Wanted > 0 {
 		line("crowd", "wanted %d segments, and loaded %d", c.Wanted, c.Loaded)

@@ -45,6 +45,12 @@ func (s *sieve) keeps(event record.Event) bool {
 		return s.keepsReader(e.Request)
 	case *record.Proof:
 		return s.keepsReader(e.Request)
+	case *record.PartList:
+		return s.keepsReader(e.Request)
+	case *record.PartFetch:
+		return s.keepsReader(e.Request)
+	case *record.PartReceipt:
+		return s.tasks[e.TaskKey]
 	case *record.Task:
 		if s.sampled(e.Channel) {
 			s.tasks[e.TaskKey] = true

@@ -33,7 +33,7 @@ ledger: {}         # Likewise.
 settings:
   check_percent: 5
   source_rendition: false
-  low_latency_share: 0     # This share of the channels is made in parts. None is served yet.
+  low_latency_share: 0     # This share of the channels is shown in parts, and their viewers play those.
   audio_rendition: false   # Filler has no audio, so only real video lists it.
 
 service:

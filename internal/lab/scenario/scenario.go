@@ -151,9 +151,15 @@ const (
 	Boast      Strategy = "boast"
 	Squat      Strategy = "squat"
 	Drain      Strategy = "drain"
+	Watch      Strategy = "watch"
+	Delay      Strategy = "delay"
+	Bait       Strategy = "bait"
 )
 
-var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat, Drain}
+var strategies = []Strategy{
+	Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat, Drain,
+	Watch, Delay, Bait,
+}
 
 // Viewers watch channels. Each is a player, with a probe beside it.
 type Viewers struct {

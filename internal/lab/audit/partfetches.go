@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// withdrawWithin is how long after a referee's output has arrived a gateway may still serve bytes that differ.
+const withdrawWithin = 2 * time.Second
+
+func (c *channel) notePartFetch(e *record.PartFetch) {
+	if e.Status != http.StatusOK {
+		if e.Status == http.StatusGone {
+			c.gone = append(c.gone, failure{e.Request, wish{e.Position, e.Rendition, false}})
+		} else if e.Listed {
+			c.partFailures = append(c.partFailures, e)
+		}
+		return
+	}
+	c.breaks(partFetchable, false)
+	if err := c.verifyPart(e); c.breaks(partSigned, err != nil || e.Index >= proof.MaxParts) {
+		c.report(partSigned, "%s, in %s: %v", c.part(e.PartName, e.Rendition), c.describe(e.Request), err)
+		return
+	}
+	seen := c.sightPart(e.PartName, false, e.Request)
+	if seen.served != (proof.Hash{}) && c.breaks(partsAgree, seen.served != e.Served) {
+		c.report(partsAgree, "%s is %.8s in %s, and %.8s in another", c.part(e.PartName, e.Rendition), e.Served, c.describe(e.Request), seen.served)
+	}
+	seen.Hash, seen.served, seen.fetched = e.Media, e.Served, max(seen.fetched, e.Received)
+	c.partReads = append(c.partReads, partRead{Request: e.Request, edge: record.PartName{Position: e.Position, Index: e.Index + 1}})
+}
+
+// checkPartFailures gives a part the allowances that a segment has. They are counted with the segments'.
+func (c *channel) checkPartFailures() {
+	for _, e := range c.partFailures {
+		s, name := c.slot(e.Position), c.part(e.PartName, e.Rendition)
+		part, later := s.partSlot(int(e.Index)), c.partListAfter(e.Received)
+		if seen := part.shown[e.Rendition]; seen != nil && seen.Hash == (proof.Hash{}) {
+			part.shown[e.Rendition] = c.asFirstMade(part, seen)
+		}
+		why := c.whyFailed(part, failure{e.Request, wish{position: e.Position, rendition: e.Rendition}}, later)
+		if e.Status == 0 && e.Received-e.Sent >= timedOut && (c.sluggish(e.Gateway, e.Sent, e.Received) || c.takerSluggish(s, e.Sent, e.Received)) {
+			why = cmp.Or(why, fetchSlow)
+		}
+		if c.excuse(why) {
+			c.breaks(fetchable, true)
+		} else if c.breaks(partFetchable, true) {
+			c.report(partFetchable, "%s: %s had status %d, though %s still listed it", name, c.describe(e.Request), e.Status, c.describe(later.Request))
+		}
+	}
+}
+
+// asFirstMade names a part that nobody could fetch by its first receipt, since a playlist has no hash of it.
+func (c *channel) asFirstMade(part *slot, seen *sighting) *sighting {
+	named := *seen
+	if i := slices.IndexFunc(part.attempts, func(r *attempt) bool { return r.reply != nil && r.Rendition == c.jobOf(seen.read.Rendition) }); i >= 0 {
+		named.Hash = part.attempts[i].reply.Output
+	}
+	return &named
+}
+
+// partListAfter returns the first low-latency playlist that was asked for after a time, or nil. Its first position is its first part's.
+func (c *channel) partListAfter(t record.Time) *read {
+	i := slices.IndexFunc(c.partReads, func(r partRead) bool { return r.isList && c.before(t, r.Sent) })
+	if i < 0 {
+		return nil
+	}
+	return &read{Request: c.partReads[i].Request, first: c.partReads[i].first}
+}
+
+// checkGone judges the answers of 410. Only a job that was made in parts can be withdrawn, and only if a worker spoiled it.
+func (c *channel) checkGone() {
+	for _, f := range c.gone {
+		spoiled := slices.ContainsFunc(c.slot(f.position).attempts, func(r *attempt) bool {
+			return r.Rendition == c.jobOf(f.Rendition) && slices.ContainsFunc(r.parts, func(p *record.PartReceipt) bool { return p.Spoiled })
+		})
+		if c.breaks(fetchable, !spoiled) {
+			c.report(fetchable, "%s was withdrawn in %s, though no worker had signed a wrong part of it", c.job(f.position, f.Rendition), c.describe(f.Request))
+		}
+	}
+}
+
+// checkWithdrawn judges the listed outputs that were made in parts, and that a referee then found wrong.
+func (c *channel) checkWithdrawn(s *slot) {
+	for _, r := range s.attempts {
+		seen := s.shown[r.Rendition]
+		refuted := s.shows(r.Rendition) && r.delivered() && !r.gave(seen.Hash) &&
+			slices.ContainsFunc(r.Claims, func(claim record.Claim) bool { return claim.Output == seen.Hash })
+		if !refuted || !slices.ContainsFunc(s.attempts, func(o *attempt) bool { return o.gave(seen.Hash) && len(o.parts) > 0 }) {
+			continue
+		}
+		due, gateway := c.arrivedBy(r)+withdrawWithin, c.run.Gateways[r.Gateway]
+		if c.mayBeLost(r) || c.faulted(gateway, r.reply.At, due) || c.cutFromLedger(gateway, r.reply.At, due) || c.ledgerShaky(r.reply.At, due) {
+			continue
+		}
+		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) {
+			c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(seen), at(r.reply.At), at(seen.askedFor))
+		}
+	}
+}
