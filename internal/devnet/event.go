@@ -32,9 +32,10 @@ func (n Notice) Print(w io.Writer) { fmt.Fprintln(w, n.Text) }
 type Ready struct {
 	Event  string `json:"event"`
 	Engine string `json:"engine"`
-	// Watch and Playlist are the demo's.
-	Watch    string `json:"watch_url,omitempty"`
-	Playlist string `json:"playlist_url,omitempty"`
+	// Watch, Playlist and LowLatency are the demo's.
+	Watch      string `json:"watch_url,omitempty"`
+	Playlist   string `json:"playlist_url,omitempty"`
+	LowLatency string `json:"low_latency_url,omitempty"`
 	// The next four lead to the channel that StudioWatch shows.
 	RTMP        string `json:"rtmp_url"`
 	SRT         string `json:"srt_url"`
@@ -58,6 +59,7 @@ func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api
 	r.Console, r.API = console, api
 	if o.Demo {
 		r.Watch, r.Playlist = g.URL()+"/watch/"+demoChannel, g.PlaylistURL(demoChannel)
+		r.LowLatency = g.URL() + "/hls/" + demoChannel + "/index.ll.m3u8"
 	}
 	return r
 }
@@ -67,7 +69,7 @@ func (r Ready) Print(w io.Writer) {
 	program, dir := shellWord(os.Args[0]), shellWord(r.dir)
 	fmt.Fprintf(w, "Tombola is running on the %s engine. Ctrl-C stops it.\n\n", r.Engine)
 	if r.Watch != "" {
-		fmt.Fprintf(w, "  Watch the demo\t%s\n  or in any player\t%s\n", r.Watch, r.Playlist)
+		fmt.Fprintf(w, "  Watch the demo\t%s\n  or in any player\t%s\n  or with low latency\t%s\n", r.Watch, r.Playlist, r.LowLatency)
 		fmt.Fprintf(w, "  Check its proofs\t%s verify %s --dir %s\n\t\n", program, r.Playlist, dir)
 	}
 	fmt.Fprintf(w, "  Point an encoder at\t%s\n  or at\t%s\n  and watch it at\t%s\n", r.RTMP, r.SRT, r.StudioWatch)

@@ -20,10 +20,10 @@ const (
 // register fills a new ledger. Once that has succeeded it is never done again,
 // which would undo what the user has changed since.
 func register(ctx context.Context, c *cluster.Cluster) (account *cluster.Account, err error) {
-	recorded := &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true)}}
+	demo := &pb.ChannelSettings{LowLatency: new(true), Recording: &pb.RecordingSettings{Automatic: new(true)}}
 	account = &cluster.Account{
 		Name: demoAccount, Deposit: 1_000_000_000, Reserve: 100_000_000,
-		Channels: []cluster.Channel{{Name: demoChannel, Settings: recorded}, {Name: ownChannel}},
+		Channels: []cluster.Channel{{Name: demoChannel, Settings: demo}, {Name: ownChannel}},
 	}
 	mark := filepath.Join(string(c.Folder), "registered")
 	if _, err := os.Stat(mark); err == nil {
