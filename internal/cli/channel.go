@@ -78,7 +78,7 @@ func (r channelResult) Print(w io.Writer) {
 	}
 	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS push", securePush,
 		"Backup RTMPS", r.BackupRTMPS, "Backup encrypted SRT", r.BackupEncryptedSRT,
-		"Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Gateways", strings.Join(r.Gateways, ","))
+		"Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail, "Gateways", strings.Join(r.Gateways, ","))
 	if r.RTMP+r.SRT+plainPush != "" {
 		fmt.Fprintln(w, "\nThese reveal the stream key to the networks on the way, so use them only on one that you trust:")
 		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", plainPush, "Backup RTMP", r.BackupRTMP, "Backup SRT", r.BackupSRT)

@@ -27,7 +27,7 @@ type playbackToken struct {
 type playbackTokenResult manage.PlaybackToken
 
 func (r playbackTokenResult) Print(w io.Writer) {
-	lines(w, "Token", r.Token, "Expires", r.Expires.Format(time.RFC3339), "Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch)
+	lines(w, "Token", r.Token, "Expires", r.Expires.Format(time.RFC3339), "Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail)
 }
 
 func (c playbackToken) Run(ctx context.Context, w io.Writer) error {

@@ -69,7 +69,8 @@ func (r recordingResult) Print(w io.Writer) {
 		lines(w, "Ended", r.EndedAt.Format(time.RFC3339))
 	}
 	lines(w, "Length", length(r.Seconds), "Size", megabytes(r.Bytes), "Renditions", strings.Join(r.Renditions, ","),
-		"Segments", r.Segments, "Gaps", r.Gaps, "Lost segments", r.LostSegments, "Private", r.Private, "Playlist", r.Playlist, "Watch", r.Watch, "MP4", r.MP4)
+		"Segments", r.Segments, "Gaps", r.Gaps, "Lost segments", r.LostSegments, "Private", r.Private,
+		"Playlist", r.Playlist, "Watch", r.Watch, "Thumbnail", r.Thumbnail, "MP4", r.MP4)
 }
 
 func (c recordingShow) Run(ctx context.Context, w io.Writer) error {

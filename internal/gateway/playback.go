@@ -19,8 +19,10 @@ func (g *gateway) newLiveRoute() *hls.Handler {
 
 // playback returns the router of all that viewers fetch.
 func (g *gateway) playback() *viewers.Router {
-	recorded := vod.New(g.Registry, library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()), g.memory)
-	routes := map[string]viewers.Route{"hls": g.live, "vod": recorded}
+	recorders := func() *library.Client { return library.NewClient(g.Network.Key, g.id, g.ledger.Recorders()) }
+	// Thumbnails have connections of their own, so that video never waits behind them.
+	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
+	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(g.live), "vod": recorded}
 	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current}
 	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Turn: g.readers.Turn}
 }

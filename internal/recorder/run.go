@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -23,7 +24,9 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/thumbnail"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -67,6 +70,8 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return p.giveUpOnUnknownStore(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
 	recordings := library.New(p.Store, p.Recorder, p.ledger.Library(), p.Network, p.Identity)
+	// Half of the cores are left for recording.
+	recordings.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
 	tasks.Go(func() error { recordings.RunRetention(ctx, p.Owns); return nil })
 	tasks.Go(func() error {
 		for p.revoked.Load() == nil { // Callers wait until the first feed has said whose keys are revoked.

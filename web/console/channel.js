@@ -3,6 +3,7 @@
 /** @import { Series } from "./chart.js" */
 /** @import { Child } from "./dom.js" */
 import { alertItem } from "./alerts.js";
+import { get } from "./api.js";
 import { Chart } from "./chart.js";
 import { element, html, patch } from "./dom.js";
 import { decimal, duration, unknown, wait, whole } from "./format.js";
@@ -87,6 +88,26 @@ function drops({ frames: f, dropped }) {
   return [...items, html("li", { class: "dim" }, `${pictures} and ${sound} are in segments so far.`)];
 }
 
+const picture = /** @type {HTMLImageElement} */ (element("channel-picture"));
+let fetchingPicture = false;
+
+/**
+ * Staff see a private channel only when they ask to watch it.
+ * @param {ChannelPage["channel"]} channel
+ */
+async function showPicture(channel) {
+  const wanted = channel.live && !channel.private ? channel.name : "";
+  if (picture.dataset.channel !== wanted) picture.hidden = true;
+  picture.dataset.channel = wanted;
+  if (!wanted || fetchingPicture) return;
+  fetchingPicture = true;
+  const jpeg = await get(`channels/${encodeURIComponent(wanted)}/thumbnail`).catch(() => null);
+  fetchingPicture = false;
+  if (picture.dataset.channel !== wanted) return;
+  if (jpeg) picture.src = `data:image/jpeg;base64,${jpeg}`;
+  picture.hidden = !jpeg;
+}
+
 /** @type {(name: string, page: ChannelPage | null, o: Overview) => void} */
 export function showChannel(name, page, o) {
   element("channel-name").textContent = name;
@@ -94,6 +115,7 @@ export function showChannel(name, page, o) {
   const absent = o.trouble ? "Unknown, since the ledger does not answer." : "There is no such channel.";
   if (!page) return patch(element("channel-facts"), [html("span", { class: "dim" }, absent)]);
   const { channel, health } = page;
+  showPicture(channel);
   /** @type {Child[]} */
   const facts = [
     channelState(channel, o),

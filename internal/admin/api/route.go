@@ -148,7 +148,7 @@ func explain(err error) error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)
 	}
-	if errors.As(err, new(library.InvalidClipError)) {
+	if errors.As(err, new(library.InvalidError)) {
 		return huma.Error422UnprocessableEntity(err.Error())
 	}
 	if errors.Is(err, library.ErrUnavailable) {

@@ -3,7 +3,6 @@ package console
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +25,7 @@ func (c *Console) handler() http.Handler {
 	mux.HandleFunc("GET /api/overview", c.auth.requireSession(c.serveOverview))
 	mux.HandleFunc("GET /api/tables/{name}", c.auth.requireSession(c.serveTable))
 	mux.HandleFunc("GET /api/channels/{name}", c.auth.requireSession(c.serveChannel))
+	mux.HandleFunc("GET /api/channels/{name}/thumbnail", c.auth.requireSession(c.serveThumbnail))
 	mux.HandleFunc("POST /api/channels/{name}/token", c.auth.requireSession(c.serveToken))
 	return c.auth.guard(mux)
 }
@@ -74,9 +74,7 @@ func (c *Console) serveOverview(w http.ResponseWriter, r *http.Request) {
 			o.Reporting++
 		}
 	}
-	if i := slices.IndexFunc(s.Gateways, func(g status.Gateway) bool { return g.Problem == "" }); i >= 0 {
-		o.Watch = s.Gateways[i].URL
-	}
+	o.Watch = watchBase(s)
 	c.mu.Lock()
 	points, step := c.history.chart(time.Now(), time.Duration(seconds)*time.Second)
 	o.Points, o.StepSeconds, o.Trouble = points, step.Seconds(), c.trouble

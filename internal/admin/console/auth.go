@@ -12,7 +12,7 @@ import (
 const (
 	// keyHeader carries the token once, and then the page's half of the session.
 	keyHeader = "Tombola-Console"
-	policy    = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	policy    = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' data:; connect-src 'self'; " +
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/thumbnail"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -30,9 +31,10 @@ type Channel struct {
 	RTMP          string   `json:"rtmp_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer rtmps_url."`
 	SRT           string   `json:"srt_url,omitempty" doc:"It reveals the stream key to the networks on the way. Prefer srt_encrypted_url."`
 	BackupURLs
-	Playlist string   `json:"playlist_url,omitempty"`
-	Watch    string   `json:"watch_url,omitempty"`
-	Gateways []string `json:"gateways,omitempty"`
+	Playlist  string   `json:"playlist_url,omitempty"`
+	Watch     string   `json:"watch_url,omitempty"`
+	Thumbnail string   `json:"thumbnail_url,omitempty" doc:"A recent picture, while it is live. It takes a recorder."`
+	Gateways  []string `json:"gateways,omitempty"`
 
 	LowLatency    bool   `json:"low_latency"`
 	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
@@ -73,6 +75,7 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) C
 	}
 	if r.Gateways = gateways.all; gateways.viewers != "" {
 		r.Playlist = gateways.viewers + "/hls/" + c.Name + "/index.m3u8"
+		r.Thumbnail = gateways.viewers + "/hls/" + c.Name + "/" + thumbnail.File
 		r.Watch = gateways.viewers + "/watch/" + c.Name
 		r.LowLatencyURL = r.lowLatencyBeside(r.Playlist)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/thumbnail"
 )
 
 // A PlaybackPolicy says who may watch a channel.
@@ -67,10 +68,11 @@ func (c Client) SigningKeys(ctx context.Context, account string) (SigningKeys, e
 
 // A PlaybackToken comes with the URLs that hold it.
 type PlaybackToken struct {
-	Token    string    `json:"token"`
-	Playlist string    `json:"playlist_url,omitempty"`
-	Watch    string    `json:"watch_url,omitempty"`
-	Expires  time.Time `json:"expires"`
+	Token     string    `json:"token"`
+	Playlist  string    `json:"playlist_url,omitempty"`
+	Watch     string    `json:"watch_url,omitempty"`
+	Thumbnail string    `json:"thumbnail_url,omitempty"`
+	Expires   time.Time `json:"expires"`
 
 	LowLatencyURL string `json:"low_latency_url,omitempty" doc:"The playlist with parts, if the channel has low_latency."`
 }
@@ -91,7 +93,8 @@ func (c Client) NewPlaybackToken(ctx context.Context, account string, request *p
 		route, name = "/vod/", request.Recording
 	}
 	if base := c.addresses(ctx, listed.Gateways).viewers; base != "" {
-		t.Playlist, t.Watch = base+"/t/"+t.Token+route+name+"/index.m3u8", base+"/watch/"+name+"?token="+t.Token
+		folder := base + "/t/" + t.Token + route + name + "/"
+		t.Playlist, t.Thumbnail, t.Watch = folder+"index.m3u8", folder+thumbnail.File, base+"/watch/"+name+"?token="+t.Token
 		if request.Recording == "" {
 			t.LowLatencyURL = channel.lowLatencyBeside(t.Playlist)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/thumbnail"
 )
 
 // The calls in this file go to the recorders, which take only an admin's key.
@@ -18,9 +19,10 @@ import (
 // A Recording is one, or a clip, as users see it.
 type Recording struct {
 	library.Summary
-	Playlist string `json:"playlist_url,omitempty"`
-	Watch    string `json:"watch_url,omitempty"`
-	MP4      string `json:"mp4_url,omitempty" doc:"Only a clip has it."`
+	Playlist  string `json:"playlist_url,omitempty"`
+	Watch     string `json:"watch_url,omitempty"`
+	Thumbnail string `json:"thumbnail_url,omitempty"`
+	MP4       string `json:"mp4_url,omitempty" doc:"Only a clip has it."`
 
 	gateways addresses
 }
@@ -30,7 +32,8 @@ func describeRecording(s library.Summary, gateways addresses) Recording {
 	if gateways.viewers == "" {
 		return r
 	}
-	if r.Playlist, r.Watch = folder+library.IndexFile, gateways.viewers+"/watch/"+s.ID; recording.IsClip(s.ID) {
+	r.Playlist, r.Thumbnail, r.Watch = folder+library.IndexFile, folder+thumbnail.File, gateways.viewers+"/watch/"+s.ID
+	if recording.IsClip(s.ID) {
 		r.MP4 = folder + library.MP4File
 	}
 	return r

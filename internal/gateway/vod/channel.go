@@ -24,15 +24,27 @@ type Registry interface {
 
 // servedChannel refuses a channel that is deleted or suspended. It waits for a fresh copy of the ledger,
 // because a gateway that is cut off must not go on serving what has been taken down.
-func servedChannel(ctx context.Context, ledger Registry, name string) (recording.Channel, error) {
+func servedChannel(ctx context.Context, ledger Registry, name string) (*registry.Channel, error) {
 	defer ledger.Want(name)()
 	for !ledger.Knows(name) {
 		if ledger.Refresh(ctx); ctx.Err() != nil {
-			return recording.Channel{}, errNoLedger
+			return nil, errNoLedger
 		}
 	}
 	channel := ledger.Channel(name)
-	if channel == nil || ledger.Suspended(name) || !money.WasEverRecorded(channel.Settings) {
+	if channel == nil || ledger.Suspended(name) {
+		return nil, errNotFound
+	}
+	return channel, nil
+}
+
+// recordedChannel also refuses one that has no recordings.
+func recordedChannel(ctx context.Context, ledger Registry, name string) (recording.Channel, error) {
+	channel, err := servedChannel(ctx, ledger, name)
+	if err != nil {
+		return recording.Channel{}, err
+	}
+	if !money.WasEverRecorded(channel.Settings) {
 		return recording.Channel{}, errNotFound
 	}
 	return recording.Channel{Account: channel.Account, Name: name, CreationID: channel.CreationID}, nil

@@ -1,4 +1,4 @@
-// Package vod serves recordings under /vod/ID/. The recorders make the files, and a gateway decides who may have them.
+// Package vod serves recordings under /vod/ID/, and thumbnails. The recorders make the files, and a gateway decides who may have them.
 package vod
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/thumbnail"
 )
 
 const (
@@ -54,15 +55,20 @@ type Library interface {
 
 // A Route implements viewers.Route.
 type Route struct {
-	registry  Registry
-	library   Library
-	downloads downloads
-	warn      rate.Sometimes
+	registry   Registry
+	library    Library
+	downloads  downloads
+	thumbnails Thumbnails
+	turns      *channelTurns
+	warn       rate.Sometimes
 }
 
 // New returns a route whose downloads count against the budget.
-func New(registry Registry, recorders Library, memory *budget.Budget) *Route {
-	return &Route{registry: registry, library: recorders, downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second}}
+func New(registry Registry, recorders Library, thumbnails Thumbnails, memory *budget.Budget) *Route {
+	return &Route{
+		registry: registry, library: recorders, thumbnails: thumbnails, turns: newChannelTurns(),
+		downloads: downloads{memory: memory}, warn: rate.Sometimes{Interval: 10 * time.Second},
+	}
 }
 
 // Subject takes a recording's ID, or a channel's name.
@@ -81,11 +87,13 @@ func (route *Route) Subject(ctx context.Context, name string) (viewers.Subject, 
 func (route *Route) Serve(r *viewers.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), answerLimit)
 	defer cancel()
-	channel, err := servedChannel(ctx, route.registry, r.Subject.Channel)
+	channel, err := recordedChannel(ctx, route.registry, r.Subject.Channel)
 	switch {
 	case err != nil:
 	case r.Subject.Recording != "" && r.File == library.MP4File:
 		err = route.serveMP4(r, library.Recording{Channel: channel, ID: r.Subject.Recording})
+	case r.Subject.Recording != "" && thumbnail.IsFile(r.File):
+		err = route.serveRecordedThumbnail(r, library.Recording{Channel: channel, ID: r.Subject.Recording})
 	case r.Subject.Recording != "":
 		err = route.serveFile(ctx, r, library.Recording{Channel: channel, ID: r.Subject.Recording})
 	case r.File == currentFile:
@@ -102,9 +110,13 @@ func (route *Route) explain(r *viewers.Request, err error) error {
 		return errNotFound
 	case errors.Is(err, library.ErrDamaged):
 		return errDamaged
+	case errors.As(err, new(library.InvalidError)):
+		return viewers.RefuseEverywhere(http.StatusUnprocessableEntity, err.Error())
 	case errors.Is(err, library.ErrUnavailable):
 		if r.Context().Err() == nil {
-			route.warn.Do(func() { slog.Warn("a recording could not be served", "channel", r.Subject.Channel, "error", err) })
+			route.warn.Do(func() {
+				slog.Warn("a recording or a thumbnail could not be served", "channel", r.Subject.Channel, "error", err)
+			})
 		}
 		return errNoRecorder
 	}

@@ -52,8 +52,10 @@ type gateway struct {
 
 func startGateway(t testing.TB, recorders ...http.Handler) gateway {
 	g := gateway{TB: t, registry: new(fakeRegistry)}
+	client := recordingtest.Serve(t, recorders...)
+	route := New(g.registry, client, client, budget.New(64<<20))
 	server := httptest.NewServer(&viewers.Router{
-		Routes:    map[string]viewers.Route{"vod": New(g.registry, recordingtest.Serve(t, recorders...), budget.New(64<<20))},
+		Routes:    map[string]viewers.Route{"vod": route},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	})

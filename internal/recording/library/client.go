@@ -19,10 +19,11 @@ const (
 	// Any recorder can read the store, but only a channel's owner has its newest segments. So the owner is asked first,
 	// and the next when that one has failed or has had hedgeAfter. One that has failed is asked again after retryAfter.
 	hedgeAfter, retryAfter = 400 * time.Millisecond, 500 * time.Millisecond
-	// Filling a clip takes seconds, and is not worth doing twice.
-	fillHedgeAfter = 6 * time.Second
-	recordersAsked = 3
+	recordersAsked         = 3
 )
+
+// slowCalls take a recorder's CPU, so each has this long before a second recorder is asked too.
+var slowCalls = map[string]time.Duration{fillClipCall: 6 * time.Second, thumbnailCall: 2 * time.Second, liveThumbnailCall: 2 * time.Second}
 
 // ErrUnavailable reports that no recorder gave an answer before the context ended.
 var ErrUnavailable = errors.New("no recorder answered")
@@ -39,7 +40,21 @@ func (c *Client) Close() { c.Transport.CloseIdleConnections() }
 
 // File reads one of a recording's. It first passes the size to admit, which may be called from several goroutines, and may refuse.
 func (c *Client) File(ctx context.Context, r FileRequest, admit func(bytes int) error) (File, error) {
-	return call(ctx, c, r.Channel.Name, fileCall, r, func(response *http.Response) (file File, err error) {
+	return c.callForFile(ctx, r.Channel.Name, fileCall, r, admit)
+}
+
+// Thumbnail is like File.
+func (c *Client) Thumbnail(ctx context.Context, r ThumbnailRequest, admit func(bytes int) error) (File, error) {
+	return c.callForFile(ctx, r.Channel.Name, thumbnailCall, r, admit)
+}
+
+// LiveThumbnail is like File.
+func (c *Client) LiveThumbnail(ctx context.Context, r LiveThumbnailRequest, admit func(bytes int) error) (File, error) {
+	return c.callForFile(ctx, r.Channel, liveThumbnailCall, r, admit)
+}
+
+func (c *Client) callForFile(ctx context.Context, channel, name string, in any, admit func(bytes int) error) (File, error) {
+	return call(ctx, c, channel, name, in, func(response *http.Response) (file File, err error) {
 		if err := json.Unmarshal([]byte(response.Header.Get(fileHeader)), &file); err != nil {
 			return file, err
 		}
@@ -102,10 +117,7 @@ func call[T any](ctx context.Context, c *Client, channel, name string, in any, r
 		return none, err
 	}
 	body, _ := json.Marshal(in) // No request has a field that can fail.
-	patience := hedgeAfter
-	if name == fillClipCall {
-		patience = fillHedgeAfter
-	}
+	patience := max(hedgeAfter, slowCalls[name])
 	return firstAnswer(ctx, addresses[:min(len(addresses), recordersAsked)], patience, func(ctx context.Context, address string) (T, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+PathPrefix+name, bytes.NewReader(body))
 		if err != nil {
@@ -130,15 +142,17 @@ func errorOf(response *http.Response) error {
 		return recording.ErrNotFound
 	case http.StatusConflict:
 		return ErrDamaged
+	case http.StatusTooManyRequests:
+		return unableError(bytes.TrimSpace(text))
 	case http.StatusUnprocessableEntity:
-		return InvalidClipError(bytes.TrimSpace(text))
+		return InvalidError(bytes.TrimSpace(text))
 	}
 	return errors.New(string(bytes.TrimSpace(text)))
 }
 
 // isAnswer tells a result that every recorder would give from one recorder's trouble.
 func isAnswer(err error) bool {
-	return err == nil || errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) || errors.As(err, new(InvalidClipError))
+	return err == nil || errors.Is(err, recording.ErrNotFound) || errors.Is(err, ErrDamaged) || errors.As(err, new(InvalidError))
 }
 
 type outcome[T any] struct {
@@ -155,8 +169,9 @@ func firstAnswer[T any](ctx context.Context, addresses []string, patience time.D
 	for i, address := range addresses {
 		headStart, endHeadStart := context.WithTimeout(ctx, patience)
 		asking.Go(func() {
-			outcomes[i] = keepAsking(ctx, address, ask, endHeadStart)
-			stopAll()
+			if outcomes[i] = keepAsking(ctx, address, ask, endHeadStart); isAnswer(outcomes[i].err) {
+				stopAll()
+			}
 		})
 		<-headStart.Done()
 	}
@@ -171,7 +186,7 @@ func firstAnswer[T any](ctx context.Context, addresses []string, patience time.D
 	return none, fmt.Errorf("%w: %w", ErrUnavailable, errors.Join(causes...))
 }
 
-// keepAsking returns one recorder's answer, or its last failure once ctx has ended.
+// keepAsking returns one recorder's answer, or its last failure once ctx has ended or it has said that it is unable.
 func keepAsking[T any](ctx context.Context, address string, ask func(context.Context, string) (T, error), onFailure func()) outcome[T] {
 	failure := errors.New("it is silent")
 	for again := ctx.Err() == nil; again; again = pace.Sleep(ctx, retryAfter) {
@@ -181,6 +196,9 @@ func keepAsking[T any](ctx context.Context, address string, ask func(context.Con
 		}
 		if onFailure(); ctx.Err() == nil {
 			failure = err
+		}
+		if errors.As(err, new(unableError)) {
+			break
 		}
 	}
 	return outcome[T]{err: fmt.Errorf("%s: %w", address, failure)}

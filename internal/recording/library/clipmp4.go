@@ -28,7 +28,7 @@ func mp4Choices(ladder []proof.Profile, entries []recording.Entry) ([]string, er
 			return choices, nil
 		}
 	}
-	return nil, invalidClip("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
+	return nil, invalid("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
 }
 
 func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry) ([][]byte, error) {
@@ -56,14 +56,14 @@ func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries [
 				err = file.Add(segment, afterGap || batch[i].Discontinuity)
 			}
 			if err != nil {
-				return nil, invalidClip("the clip cannot go on past its second %d: %v", ms/1000, err)
+				return nil, invalid("the clip cannot go on past its second %d: %v", ms/1000, err)
 			}
 			afterGap, ms = segment == nil, ms+batch[i].DurationMs
 		}
 	}
 	parts, err := file.Finish()
 	if err != nil {
-		return nil, invalidClip("no MP4 can be made of the clip: %v", err)
+		return nil, invalid("no MP4 can be made of the clip: %v", err)
 	}
 	return parts, nil
 }

@@ -2,24 +2,12 @@ package library
 
 import (
 	"context"
-	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const longestClipSeconds = 300
-
-// An InvalidClipError says why no recorder can make a clip.
-type InvalidClipError string
-
-func (e InvalidClipError) Error() string { return string(e) }
-
-func invalidClip(format string, args ...any) error {
-	return InvalidClipError(fmt.Sprintf(format, args...))
-}
 
 // A ClipRequest has seconds from a recording's start. Negative ones count back from its end, and no End means that end.
 type ClipRequest struct {
@@ -43,11 +31,11 @@ func (r ClipRequest) rangeMs(durationMs uint64) (startMs, endMs uint64, _ error)
 	}
 	switch {
 	case start < 0 || start >= length || end > length:
-		return 0, 0, invalidClip("the clip, from %g to %g s, is outside its recording, which lasts %g s", start, end, length)
+		return 0, 0, invalid("the clip, from %g to %g s, is outside its recording, which lasts %g s", start, end, length)
 	case end <= start:
-		return 0, 0, invalidClip("the clip must end after it starts, but is from %g to %g s", start, end)
+		return 0, 0, invalid("the clip must end after it starts, but is from %g to %g s", start, end)
 	case end-start > longestClipSeconds+0.0005:
-		return 0, 0, invalidClip("the clip is from %g to %g s; it can last %d s at most", start, end, longestClipSeconds)
+		return 0, 0, invalid("the clip is from %g to %g s; it can last %d s at most", start, end, longestClipSeconds)
 	}
 	return uint64(math.Round(1000 * start)), uint64(math.Round(1000 * end)), nil
 }
@@ -58,26 +46,24 @@ func (l *Library) clipEntries(ctx context.Context, head *recording.Head, r ClipR
 	if err != nil {
 		return 0, 0, err
 	}
-	var touched []int
-	var at uint64
-	page, _ := slices.BinarySearch(head.Manifest.EndsMs, startMs+1)
-	if page > 0 {
-		at = head.Manifest.EndsMs[page-1]
+	if first, err = l.entryAt(ctx, head, startMs); err != nil {
+		return 0, 0, err
 	}
-	for ; at < endMs; page++ {
-		entries, err := l.page(ctx, head, page)
+	if last, err = l.entryAt(ctx, head, endMs-1); err != nil {
+		return 0, 0, err
+	}
+	var playable []int
+	for number := first; number <= last; number++ {
+		entry, err := l.entry(ctx, head, number)
 		if err != nil {
 			return 0, 0, err
 		}
-		for i, e := range entries {
-			if at < endMs && at+uint64(e.DurationMs) > startMs && e.Gap == 0 {
-				touched = append(touched, page*proof.PageEntries+i)
-			}
-			at += uint64(e.DurationMs)
+		if entry.Gap == 0 {
+			playable = append(playable, number)
 		}
 	}
-	if len(touched) == 0 {
-		return 0, 0, invalidClip("the recording has only gaps there")
+	if len(playable) == 0 {
+		return 0, 0, invalid("the recording has only gaps there")
 	}
-	return touched[0], touched[len(touched)-1], nil
+	return playable[0], playable[len(playable)-1], nil
 }

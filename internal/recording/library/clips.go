@@ -83,11 +83,11 @@ func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipP
 	}
 	var entries []recording.Entry
 	for n := plan.First; n <= plan.Last; n++ {
-		page, err := l.pageUpTo(ctx, source, n)
+		entry, err := l.entry(ctx, source, n)
 		if err != nil {
 			return clip, err
 		}
-		entries = append(entries, page[len(page)-1])
+		entries = append(entries, *entry)
 	}
 	mp4, err := l.makeMP4(ctx, source, entries)
 	if err != nil {

@@ -60,7 +60,7 @@ func TestAClipHasTheSegmentsThatItsRangeTouches(t *testing.T) {
 	} {
 		made, err := w.clip(source, c.start, c.end)
 		if c.refusal != "" {
-			require.ErrorAs(t, err, new(library.InvalidClipError))
+			require.ErrorAs(t, err, new(library.InvalidError))
 			require.ErrorContains(t, err, c.refusal)
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/recording"
@@ -114,6 +115,25 @@ func (l *Library) pageUpTo(ctx context.Context, head *recording.Head, last int) 
 	return entries[:last%proof.PageEntries+1], nil
 }
 
+func (l *Library) entry(ctx context.Context, head *recording.Head, number int) (*recording.Entry, error) {
+	entries, err := l.pageUpTo(ctx, head, number)
+	if err != nil {
+		return nil, err
+	}
+	return &entries[len(entries)-1], nil
+}
+
+// entryAt returns the number of the entry that plays at a moment, which must be before the head's end.
+func (l *Library) entryAt(ctx context.Context, head *recording.Head, ms uint64) (int, error) {
+	page, _ := slices.BinarySearch(head.Manifest.EndsMs, ms+1)
+	entries, err := l.page(ctx, head, page)
+	end := head.Pages[page].StartMs
+	return page*proof.PageEntries + slices.IndexFunc(entries, func(e recording.Entry) bool {
+		end += uint64(e.DurationMs)
+		return ms < end
+	}), err
+}
+
 func (l *Library) signedPage(ctx context.Context, head *recording.Head, index, length int) ([]byte, error) {
 	if length > proof.PageEntries {
 		return nil, errNoFile
@@ -123,12 +143,12 @@ func (l *Library) signedPage(ctx context.Context, head *recording.Head, index, l
 }
 
 // blob reads an entry's segment or proof.
-func (l *Library) blob(ctx context.Context, head *recording.Head, entry int, pick func(*recording.Entry) (recording.Blob, bool)) ([]byte, *proof.Hash, error) {
-	entries, err := l.pageUpTo(ctx, head, entry)
+func (l *Library) blob(ctx context.Context, head *recording.Head, number int, pick func(*recording.Entry) (recording.Blob, bool)) ([]byte, *proof.Hash, error) {
+	entry, err := l.entry(ctx, head, number)
 	if err != nil {
 		return nil, nil, err
 	}
-	blob, ok := pick(&entries[len(entries)-1])
+	blob, ok := pick(entry)
 	if !ok {
 		return nil, nil, errNoFile
 	}

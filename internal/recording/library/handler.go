@@ -20,7 +20,7 @@ const PathPrefix = "/library/1/"
 const (
 	fileCall, listCall, describeCall, deleteCall, storageCall = "file", "list", "describe", "delete", "storage"
 	claimClipCall, fillClipCall                               = "claim-clip", "fill-clip"
-	currentCall                                               = "current"
+	currentCall, thumbnailCall, liveThumbnailCall             = "current", "thumbnail", "live-thumbnail"
 	// fileHeader has the JSON of a File, whose bytes are the body.
 	fileHeader      = "Tombola-File"
 	maxRequestBytes = 4 << 10
@@ -34,6 +34,8 @@ func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forGateways := http.NewServeMux()
 	forGateways.Handle("POST "+PathPrefix+fileCall, limited(filesAtOnce, serve(l.file, sendFile)))
 	forGateways.Handle("POST "+PathPrefix+currentCall, serve(l.current, sendJSON))
+	forGateways.Handle("POST "+PathPrefix+thumbnailCall, limited(filesAtOnce, serve(l.thumbnail, sendFile)))
+	forGateways.Handle("POST "+PathPrefix+liveThumbnailCall, serve(l.liveThumbnail, sendFile))
 	forAdmins := http.NewServeMux()
 	forAdmins.Handle("POST "+PathPrefix+listCall, serve(l.list, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+describeCall, serve(l.describe, sendJSON))
@@ -80,10 +82,12 @@ func serve[In, Out any](do func(context.Context, In) (Out, error), send func(htt
 			send(w, out)
 		case errors.Is(err, recording.ErrNotFound), errors.Is(err, errNoFile):
 			http.Error(w, err.Error(), http.StatusGone) // A 404 would also come from a recorder that lacks the call.
-		case errors.As(err, new(InvalidClipError)):
+		case errors.As(err, new(InvalidError)):
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 		case errors.Is(err, ErrDamaged):
 			http.Error(w, err.Error(), http.StatusConflict)
+		case errors.As(err, new(unableError)):
+			http.Error(w, err.Error(), http.StatusTooManyRequests)
 		default:
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}

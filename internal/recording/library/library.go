@@ -5,6 +5,7 @@ package library
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -28,6 +29,13 @@ const (
 // errBehind means that another recorder may have entries which this one cannot read yet.
 var errBehind = errors.New("this recorder does not have the recording's newest segments")
 
+// An InvalidError says why no recorder can make a clip or a thumbnail.
+type InvalidError string
+
+func (e InvalidError) Error() string { return string(e) }
+
+func invalid(format string, args ...any) error { return InvalidError(fmt.Sprintf(format, args...)) }
+
 // A Ledger says what has become of a channel that has recordings, and takes events.
 type Ledger interface {
 	GetRetention(context.Context, *pb.GetRetentionRequest) (*pb.GetRetentionResponse, error)
@@ -45,6 +53,9 @@ type Recorder interface {
 
 // A Library is safe for concurrent use.
 type Library struct {
+	// Thumbnails must be set before any is asked for.
+	Thumbnails Thumbnails
+
 	store  *recording.Store
 	reader Recorder
 	ledger Ledger

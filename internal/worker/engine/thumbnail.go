@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -22,6 +23,9 @@ const (
 	maxThumbnailBytes = 4 << 20
 )
 
+// ErrNoFFmpeg fails every thumbnail on a machine that lacks it.
+var ErrNoFFmpeg = errors.New("thumbnails need ffmpeg 5.1 or later on the PATH")
+
 // A Thumbnailer makes JPEGs with this machine's ffmpeg, in a sandbox. It looks for ffmpeg at its first use, and again after an upgrade.
 // Its zero value is ready, and any goroutine may call it.
 type Thumbnailer struct {
@@ -36,7 +40,7 @@ func (t *Thumbnailer) installation() (*installation, error) {
 		return t.found, nil
 	}
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		return nil, fmt.Errorf("thumbnails need ffmpeg 5.1 or later: %w", err)
+		return nil, ErrNoFFmpeg
 	}
 	in, err := findInstallation()
 	if err != nil {

@@ -61,8 +61,7 @@ func TestAThumbnailNeedsVideoAndFFmpeg(t *testing.T) {
 	require.ErrorIs(t, err, engine.ErrBadSource)
 	t.Setenv("PATH", t.TempDir())
 	_, err = new(engine.Thumbnailer).JPEG(t.Context(), segment, 320)
-	require.ErrorContains(t, err, "thumbnails need ffmpeg")
-	require.NotErrorIs(t, err, engine.ErrBadSource)
+	require.ErrorIs(t, err, engine.ErrNoFFmpeg)
 }
 
 // BenchmarkThumbnail reports the CPU of ffmpeg and of this process together.
