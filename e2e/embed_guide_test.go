@@ -37,8 +37,9 @@ func TestTheGuideToEmbeddingLeadsToAPageThatPlays(t *testing.T) {
 
 	p := page{t, openBrowser(t, serveSite(t, dir))}
 	p.shows("#directory", `^The test card, since \d{4}-`)
+	p.matches(`directory.querySelector("img").naturalWidth`, "^320$")
 	p.matches("[live.status.state, past.status.state]", "^playing,ready$")
-	p.do(chromedp.EmulateViewport(640, 820))
+	p.do(chromedp.EmulateViewport(640, 1000))
 	p.photograph("embed-guide")
 
 	t.Log("each player takes only its own clicks and keys")
