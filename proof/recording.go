@@ -3,14 +3,16 @@ package proof
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
 	// PageEntries is how many entries each page of a recording has. The last may have fewer.
-	PageEntries = 256
-	maxPages    = 1 << 16
+	PageEntries  = 256
+	maxPages     = 1 << 16
+	maxWithdrawn = 1 << 20
 )
 
 // A Manifest is a recorder's word on what a recording holds, and in which order. Each segment's proof speaks for its bytes.
@@ -23,8 +25,10 @@ type Manifest struct {
 	// Pages has the hash of each Page's encoding.
 	Pages []Hash
 	// EndsMs has, for each page, the sum of the durations of all entries up to its end.
-	EndsMs   []uint64
-	Recorder Certificate
+	EndsMs []uint64
+	// Withdrawn may grow even after the recording is ready. The pages never change.
+	Withdrawn []Withdrawn
+	Recorder  Certificate
 	Signed
 }
 
@@ -33,9 +37,8 @@ func (*Manifest) Tag() string { return "tombola/manifest/1" }
 
 // Fields implements canon.Value.
 func (m *Manifest) Fields(c *canon.Codec) {
-	version := uint8(1)
+	version := m.version()
 	canon.U8(c, &version)
-	c.Require(version == 1)
 	c.String(&m.ID)
 	c.String(&m.Channel)
 	c.Bool(&m.Ready)
@@ -47,15 +50,44 @@ func (m *Manifest) Fields(c *canon.Codec) {
 	for i := range m.Pages {
 		canon.U64(c, &m.EndsMs[i])
 	}
+	if version == 2 {
+		canon.List(c, &m.Withdrawn, maxWithdrawn)
+	}
+	c.Require(version == m.version())
 	m.Recorder.Fields(c)
 	c.Fixed(m.Signature[:])
+}
+
+// version is 2 only for a manifest that needs it.
+func (m *Manifest) version() uint8 {
+	if len(m.Withdrawn) > 0 {
+		return 2
+	}
+	return 1
+}
+
+// Withdrawn names one entry's rendition that was found wrong after it was listed. It is no longer part of the recording.
+type Withdrawn struct {
+	Entry     uint32
+	Rendition RenditionName
+}
+
+// Fields implements canon.Value.
+func (w *Withdrawn) Fields(c *canon.Codec) {
+	canon.U32(c, &w.Entry)
+	w.Rendition.Fields(c)
+}
+
+// IsWithdrawn reports whether the manifest takes a rendition out of the entry with this number.
+func (m *Manifest) IsWithdrawn(entry int, rendition RenditionName) bool {
+	return slices.Contains(m.Withdrawn, Withdrawn{uint32(entry), rendition})
 }
 
 // ParseManifest reads a manifest, and checks no signature.
 func ParseManifest(data []byte) (*Manifest, error) {
 	var m Manifest
 	if err := canon.Unmarshal(data, &m); err != nil {
-		return nil, fmt.Errorf("not a manifest of version 1: %w", err)
+		return nil, fmt.Errorf("not a manifest of version 1 or 2: %w", err)
 	}
 	if want := (int(m.Entries) + PageEntries - 1) / PageEntries; len(m.Pages) != want {
 		return nil, fmt.Errorf("a manifest of %d entries has %d pages, not %d", m.Entries, len(m.Pages), want)
@@ -75,6 +107,7 @@ func (m *Manifest) Verify(network Key) error {
 }
 
 // CheckPage reads the page with this index, and checks that it is the one that the manifest names.
+// It leaves out withdrawn renditions, and an entry that has no other becomes a gap.
 func (m *Manifest) CheckPage(index int, data []byte) (Page, error) {
 	if index < 0 || index >= len(m.Pages) || Sum(data) != m.Pages[index] {
 		return nil, fmt.Errorf("page %d is not the one that the recorder signed", index)
@@ -90,8 +123,13 @@ func (m *Manifest) CheckPage(index int, data []byte) (Page, error) {
 	if index > 0 {
 		end = m.EndsMs[index-1]
 	}
-	for _, e := range page {
+	for i := range page {
+		e := &page[i]
 		end += uint64(e.DurationMs)
+		e.Renditions = slices.DeleteFunc(e.Renditions, func(name RenditionName) bool { return m.IsWithdrawn(index*PageEntries+i, name) })
+		if e.Gap == 0 && len(e.Renditions) == 0 {
+			e.Gap = GapListed
+		}
 	}
 	if end != m.EndsMs[index] {
 		return nil, fmt.Errorf("page %d ends at %d ms, not %d", index, end, m.EndsMs[index])
@@ -109,7 +147,7 @@ func (p *Page) Fields(c *canon.Codec) { canon.List(c, (*[]PageEntry)(p), PageEnt
 type GapKind uint8
 
 const (
-	// GapListed was a gap in the live playlist too.
+	// GapListed was a gap in the live playlist too, or was withdrawn from it.
 	GapListed GapKind = iota + 1
 	// GapLost may have been listed, and did not reach the recording.
 	GapLost

@@ -13,6 +13,11 @@ import (
 
 func TestBrowserAndGoAcceptTheSameManifests(t *testing.T) {
 	t.Parallel()
+	requireTheSameManifests(t)
+	requireTheSameManifests(t, proof.Withdrawn{Entry: 0, Rendition: "720p"})
+}
+
+func requireTheSameManifests(t *testing.T, withdrawn ...proof.Withdrawn) {
 	signers := prooftest.NewSigners()
 	network := signers.Network.Key()
 	page := canon.Marshal(&proof.Page{
@@ -21,6 +26,7 @@ func TestBrowserAndGoAcceptTheSameManifests(t *testing.T) {
 	})
 	sign := func(role proof.Role, certifier *proof.Signer, entries uint32, endMs uint64) []byte {
 		m := &proof.Manifest{ID: "news.1", Channel: "news", Entries: entries, Pages: []proof.Hash{proof.Sum(page)}, EndsMs: []uint64{endMs}}
+		m.Withdrawn = withdrawn
 		m.Recorder = proof.Certificate{Role: role, Key: signers.Worker.Key(), Name: "recorder-1"}
 		certifier.Sign(network, &m.Recorder)
 		signers.Worker.Sign(network, m)

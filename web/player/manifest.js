@@ -3,13 +3,15 @@ import { check, ForeignProof, StatementReader, signs, sum } from "./proof.js";
 
 export const pageEntries = 256;
 const maxPages = 1 << 16;
+const maxWithdrawn = 1 << 20;
 const maxRenditions = 16;
 const roleRecorder = 7;
 
 /**
  * `ready` says that the recording has ended. A page's times are from the recording's start.
  * @typedef {{hash: string, entries: number, startMs: number, endMs: number}} PageRef
- * @typedef {{ready: boolean, entries: number, pages: PageRef[], recorder: {name: string, key: string}}} Manifest
+ * @typedef {{ready: boolean, entries: number, pages: PageRef[], withdrawn: {entry: number, rendition: string}[],
+ *   recorder: {name: string, key: string}}} Manifest
  *
  * `start` is in seconds from the recording's start, and `date` in Unix ms. A gap has no renditions.
  * @typedef {{position: number, date: number, start: number, seconds: number, discontinuity: boolean, proof: string,
@@ -19,13 +21,13 @@ const roleRecorder = 7;
 class ManifestReader extends StatementReader {
   /** @param {boolean} ok */
   require(ok) {
-    check(ok, "not a manifest of version 1: malformed encoding");
+    check(ok, "not a manifest of version 1 or 2: malformed encoding");
   }
 }
 
 /** @param {ManifestReader} r */
 function readManifest(r) {
-  r.require(r.uint(1) === 1);
+  const version = r.uint(1);
   const [id, channel, ready, entries] = [r.string(), r.string(), r.bool(), r.uint(4)];
   const hashes = r.list(maxPages, () => r.id());
   const ends = hashes.map(() => Number(r.u64()));
@@ -36,7 +38,9 @@ function readManifest(r) {
     startMs: ends[i - 1] ?? 0,
     endMs: ends[i],
   }));
-  return { id, channel, ready, entries, pages, recorder: r.certificate() };
+  const withdrawn = version === 2 ? r.list(maxWithdrawn, () => ({ entry: r.uint(4), rendition: r.string() })) : [];
+  r.require(version === (withdrawn.length > 0 ? 2 : 1));
+  return { id, channel, ready, entries, pages, withdrawn, recorder: r.certificate() };
 }
 
 /**

@@ -104,11 +104,15 @@ export class Recording {
   }
 
   /**
+   * Returns one without the renditions that have been withdrawn.
    * @param {AbortSignal} signal
    * @param {number} number
+   * @returns {Promise<RecordedEntry>}
    */
   async entry(signal, number) {
-    return (await this.#page(signal, Math.floor(number / pageEntries)))[number % pageEntries];
+    const entry = (await this.#page(signal, Math.floor(number / pageEntries)))[number % pageEntries];
+    const withdrawn = this.#manifest?.withdrawn.filter((w) => w.entry === number).map((w) => w.rendition);
+    return entry && { ...entry, renditions: entry.renditions.filter((name) => !withdrawn?.includes(name)) };
   }
 
   /**
