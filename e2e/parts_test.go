@@ -38,23 +38,24 @@ func (b *broadcaster) arrivingWithMarks() *arrival {
 	return a
 }
 
-func (n *network) sealedParts(g *cluster.Node) int { return n.metric(g, "part_wait_seconds_count") }
+// earlyParts counts those that a gateway has committed before their segment's listing.
+func (n *network) earlyParts(g *cluster.Node) int { return n.metric(g, "part_wait_seconds_count") }
 
-func TestPartsAreCheckedAndSealedWhileTheirSegmentArrives(t *testing.T) {
+func TestPartsAreCheckedAndShownWhileTheirSegmentArrives(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1})
 	g := n.Gateways[0]
 	b := n.lowLatencyBroadcaster("news", g)
-	a := b.arrivingWithMarks()
+	a, v := b.arrivingWithMarks(), n.viewer("news")
 	answer := a.sendBy(b.sender)
 	// A frame lasts 125 ms. Filler does not say that it has no B-frames, so a part needs the two frames after it.
 	for part, ms := range []uint32{625, 1000, 1250, 1625} {
 		a.writeUntil(ms)
-		eventually(t, "the next part", func() bool { return n.sealedParts(g) == part+1 })
+		eventually(t, "the next part", func() bool { return len(v.parts(n.Gateways[1], a.Position)) == part+1 })
 	}
 	a.finish()
 	n.requireListed(<-answer)
-	eventually(t, "the last two parts", func() bool { return n.sealedParts(g) == 6 })
+	v.requireWholeInParts(n.Gateways[1], a.Position)
 
 	// A publisher that signs no marks gets whole segments, and so does a channel without the setting, whatever its publisher signs.
 	plain := n.broadcaster("sport", g)
@@ -65,8 +66,8 @@ func TestPartsAreCheckedAndSealedWhileTheirSegmentArrives(t *testing.T) {
 		answer := a.sendBy(b.sender)
 		a.finish()
 		n.requireListed(<-answer)
+		require.Empty(t, n.viewer(b.channel).parts(g, a.Position))
 	}
-	require.Equal(t, 6, n.sealedParts(g))
 	n.requireNobodyConvicted()
 }
 
@@ -105,7 +106,7 @@ func TestAWrongPartConvictsThoughItsSegmentNeverEnds(t *testing.T) {
 		unfiled, _ := filepath.Glob(filepath.Join(g.DataDir(), "disputes", "*.evidence.v1"))
 		return n.metric(n.Gateways[1], "open_disputes") == 2*len(proof.DefaultLadder()) && len(unfiled) == 0
 	})
-	require.Zero(t, n.sealedParts(g))
+	require.Zero(t, n.earlyParts(g))
 	g.Kill()
 
 	require.NoError(t, referee.Start())
@@ -128,9 +129,9 @@ func TestHonestFFmpegWorkersAgreeOnEveryPartOfALiveStream(t *testing.T) {
 	key := n.lowLatencyChannel("news", g).StreamKey("news")
 	require.NoError(t, os.WriteFile(path, clip.Segment(0), 0o600))
 	background(t, exec.Command("ffmpeg", "-v", "error", "-re", "-stream_loop", "-1", "-i", path, "-c", "copy", "-f", "flv", g.RTMPURL(key)))
-	eventually(t, "the parts of four segments", func() bool {
+	eventually(t, "the parts of five segments", func() bool {
 		require.Zero(t, n.metric(g, "disputes_recorded_total"))
-		return n.sealedParts(g) >= 24
+		return n.earlyParts(g) >= 24
 	})
 	n.requireNobodyConvicted()
 }

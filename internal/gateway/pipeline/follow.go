@@ -156,6 +156,9 @@ func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
 
 // giveUp ends a segment that will not be listed from here.
 func (p *Pipeline) giveUp(t *transcoding, cause error) {
+	if errors.Is(cause, errUnsure) && t.lost() && len(t.claim.Committed().Parts) > 0 {
+		cause = errWantsWhole // Or a sender that ended its broadcast just before each trailer would have its parts for nothing.
+	}
 	if errors.Is(cause, errUnsure) && !t.left.Load() || p.owesNothing(t) {
 		p.Fleet.Abandon(&t.Segment)
 	} else {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,11 +25,15 @@ func (p *Pipeline) takeOverParts(t *transcoding) error {
 	}
 	t.earlierInput, t.PreferredEngine = &earlier.Input, cmp.Or(earlier.Input.Engines...)
 	t.InParts = len(t.Ladder) > 0 && validate.PartsObstacle(t.Header, t.Ladder) == ""
+	if err := t.checkBeginning(t.input.Data, t.source != nil); err != nil {
+		return err
+	}
 	if t.source == nil {
-		return nil
+		// The first chunk of a resent segment has all that was made so far.
+		return p.markParts(t, segment.Snapshot{Prefix: t.input, Mark: t.firstMark}, new(proof.Hasher))
 	}
 	p.endParts(t, t.source.Expect)
-	return t.checkBeginning(t.input.Data, true)
+	return nil
 }
 
 // checkBeginning holds a source against that of the earlier parts, once enough of it has come.

@@ -50,13 +50,15 @@ type transcoding struct {
 	parts     partState
 	// partsObstacle is for the channel's health.
 	partsObstacle string
+	// firstMark is its publisher's signature on the first chunk, if any.
+	firstMark *proof.Signed
 	// earlierInput is that of the parts which an earlier pass committed, until this source has been held against it.
 	earlierInput *playlist.PartInput
 }
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix, delegated: in.Delegated}
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
 	if first.Trailer == nil {

@@ -147,11 +147,11 @@ func (f *fleet) hold(name, channel string, sizes ...int) held {
 
 func (f *fleet) get(name string, h held, hash proof.Hash) ([]byte, error) {
 	entry := &playlist.Entry{Listing: playlist.Listing{Holders: h.holders}, Until: h.until}
-	data, done, err := f.nodes[name].Lend(f.t.Context(), h.channel, entry, hash, func() {})
+	pieces, done, err := f.nodes[name].LendEntry(f.t.Context(), h.channel, entry, hash, func() {})
 	if err == nil {
 		done()
 	}
-	return data, err
+	return slices.Concat(pieces...), err
 }
 
 func (f *fleet) requireGets(name string, h held) {

@@ -24,7 +24,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Errors of Hold, Lend and Drain.
+// Errors of Hold, LendEntry and Drain.
 var (
 	ErrFull        = errors.New("this gateway's memory for segments is full; raise its memory or add gateways")
 	ErrNoCopy      = errors.New("no other gateway took a copy; check that they are up, reachable and not full")
@@ -138,21 +138,14 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg, partner), seg, s.incarnation, partsAt) })
 		if err != nil {
 			s.cache.forget(seg)
-			copyFailures.Inc()
+			if !seg.part { // Its segment's Hold has its bytes too.
+				copyFailures.Inc()
+			}
 			return holders, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
 	}
 	s.cache.copied(seg, second.from.incarnation)
 	return [2]string{s.cfg.Self, second.from.name}, nil
-}
-
-// Lend is LendEntry, with the pieces joined.
-func (s *Store) Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error) {
-	pieces, done, err := s.LendEntry(ctx, channel, entry, hash, cut)
-	if len(pieces) == 1 {
-		return pieces[0], done, err
-	}
-	return slices.Concat(pieces...), done, err
 }
 
 // LendEntry returns the pieces of one of an entry's blobs, which the caller must not change. They count as in use until done is called.

@@ -38,6 +38,7 @@ var (
 	period    = flag.Duration("period", 2*time.Second, "time between a channel's segments; a longer one keeps the state and lowers the rate")
 	work      = flag.Duration("work", 100*time.Millisecond, "time from a segment's end to its decision")
 	whole     = flag.Bool("whole", false, "open each segment at its end, as for one that comes whole, and take no lease")
+	inParts   = flag.Int("low-latency", 0, "how many of the channels commit six parts of each segment, and have a reader that waits for each")
 	profiles  = flag.String("profiles", "", "a folder for the nodes' profiles")
 )
 
@@ -74,8 +75,8 @@ type traffic struct {
 	clients []*playlink.Client
 	began   time.Time
 	// late is the generator's own delay, which the others include.
-	late, opens, seen, reads, lodged samples
-	failed                           atomic.Int64
+	late, opens, seen, reads, lodged, parts samples
+	failed                                  atomic.Int64
 }
 
 func (t *traffic) ok(err error) bool {
@@ -112,6 +113,9 @@ func (t *traffic) channel(i int) {
 			if *scatter {
 				viewer = t.clients[mathrand.IntN(len(t.clients))]
 			}
+			if i < *inParts {
+				t.readParts(viewer, name, p, due(p))
+			}
 			if _, err := viewer.Read(t.ctx, name, &p); t.ok(err) {
 				t.seen.since(due(p).Add(*work))
 			} else {
@@ -129,6 +133,9 @@ func (t *traffic) channel(i int) {
 				began := time.Now()
 				if _, err := claim.Take(t.ctx); t.ok(err) {
 					t.opens.since(began)
+				}
+				if i < *inParts {
+					t.addParts(claim, due(p), l)
 				}
 			}()
 		}
@@ -148,7 +155,11 @@ func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proo
 		t.opens.since(ended)
 	}
 	time.Sleep(*work)
-	_, err := claim.Decide(t.ctx, playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife)})
+	offer := playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife), PartsSeen: len(claim.Committed().Parts)}
+	for index := offer.PartsSeen; index > 0 && index < segmentParts; index++ {
+		offer.Parts = append(offer.Parts, partOf(l, index))
+	}
+	_, err := claim.Decide(t.ctx, offer)
 	t.ok(err)
 }
 
@@ -200,7 +211,7 @@ func BenchmarkLedger(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	time.Sleep(*period)
 
-	waits := map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen, "read": &t.reads, "lodge": &t.lodged}
+	waits := map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen, "read": &t.reads, "lodge": &t.lodged, "part": &t.parts}
 	for _, s := range waits {
 		s.take()
 	}
