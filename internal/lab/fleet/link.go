@@ -43,6 +43,8 @@ type message struct {
 	head    canon.Value
 	payload [][]byte
 	at      time.Time
+	// finish says that it stands for the end of the worker's sending.
+	finish bool
 }
 
 func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
@@ -198,6 +200,19 @@ func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) er
 	if l.delayed == nil {
 		return l.Conn.Send(m.kind, m.head, m.payload...)
 	}
+	return l.delay(m)
+}
+
+// Finish waits behind the messages that are still on their way.
+func (l *link) Finish() {
+	if l.delayed == nil {
+		l.Conn.Finish()
+	} else {
+		_ = l.delay(message{finish: true}) // A failure closes the link.
+	}
+}
+
+func (l *link) delay(m message) error {
 	m.at = time.Now().Add(l.agent.RoundTrip)
 	select {
 	case l.delayed <- m:
@@ -268,7 +283,10 @@ func (l *link) deliver() {
 		case <-l.Done():
 			return
 		case m := <-l.delayed:
-			time.Sleep(time.Until(m.at))
+			if time.Sleep(time.Until(m.at)); m.finish {
+				l.Conn.Finish()
+				continue
+			}
 			_ = l.Conn.Send(m.kind, m.head, m.payload...) // A broken link also fails its reader.
 			l.noteStall(m.at, time.Now())
 		}
