@@ -3,6 +3,7 @@ package fleet
 import (
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -103,18 +104,23 @@ func (a *agent) drawJob(offer *worker.Offer, h *proof.Header) (burst, chance) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := a.scenario.Service
-	service := float64(s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(h.NominalMs)*time.Millisecond))
-	b := burst{cpu: time.Duration(service / a.Speed)}
-	if slow := a.random.Float64() < s.SlowShare; slow && s.Starved {
-		b.slowdown = s.SlowFactor
-	} else if slow {
-		b.cpu = time.Duration(float64(b.cpu) * s.SlowFactor)
-	}
+	b := drawBurst(a.random, s, s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(h.NominalMs)*time.Millisecond), a.Speed)
 	if a.jobs++; a.Strategy == scenario.Honest {
 		return b, chance{}
 	}
 	share, open := a.ShareAt(a.clock().Now(), a.jobs, offer.Job.Profile)
 	return b, chance{open, open && a.random.Float64() < share}
+}
+
+// drawBurst returns the work of a job that usually takes so long at speed 1. It may be one of the slow ones.
+func drawBurst(random *rand.Rand, s scenario.Service, usual time.Duration, speed float64) burst {
+	b := burst{cpu: time.Duration(float64(usual) / speed)}
+	if slow := random.Float64() < s.SlowShare; slow && s.Starved {
+		b.slowdown = s.SlowFactor
+	} else if slow {
+		b.cpu = time.Duration(float64(b.cpu) * s.SlowFactor)
+	}
+	return b
 }
 
 func (a *agent) intend(offer *worker.Offer, meant intent) {

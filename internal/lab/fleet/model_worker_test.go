@@ -1,0 +1,262 @@
+package fleet
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A modelWorker never declines, and knows its capacity from the start. A cheat signs a wrong output.
+type modelWorker struct {
+	scenario.Worker
+	model    *model
+	member   scheduler.Member
+	cpu      *cpu
+	capacity work.CPU
+	links    []*modelLink
+	paused   bool
+	unread   []modelMessage
+}
+
+func (m *model) addWorker(planned scenario.Worker) *modelWorker {
+	w := &modelWorker{Worker: planned, model: m, cpu: newCPU(planned.Cores), capacity: work.CPU(float64(planned.Slots) * planned.Speed * m.coreCapacity())}
+	w.member = scheduler.Member{Operator: fmt.Sprint(planned.Operator), Cores: planned.Slots, Rate: ticket.DefaultRate}
+	binary.BigEndian.PutUint32(w.member.Key[:], uint32(len(m.workers)))
+	gateways := m.random.Perm(len(m.gateways))
+	if !w.Referee {
+		gateways = gateways[:min(len(gateways), 2)]
+	}
+	for _, i := range gateways {
+		w.links = append(w.links, w.connect(m.gateways[i]))
+	}
+	m.workers = append(m.workers, w)
+	return w
+}
+
+// coreCapacity is what a real worker would measure for a core of speed 1.
+func (m *model) coreCapacity() float64 {
+	h := &proof.Header{FrameRate: 8000, NominalMs: 2000}
+	stated, usedMs := work.DecodeCost(h, filler.Width, filler.Height), 0.0
+	for i, profile := range ladder {
+		stated, usedMs = stated+work.EncodeCost(h, filler.Width, filler.Height, profile), usedMs+m.Service.Ms[i]
+	}
+	return 0.95 * float64(stated) * float64(h.NominalMs) / usedMs
+}
+
+func (m *model) workerOf(key proof.Key) *modelWorker {
+	return m.workers[binary.BigEndian.Uint32(key[:])]
+}
+
+// suffer takes any fault but a pause for a death.
+func (w *modelWorker) suffer(fault scenario.Fault) {
+	begin, end := w.die, w.restart
+	if fault.Do == scenario.Pause {
+		begin, end = func() { w.paused = true }, w.resume
+	}
+	w.model.at(fault.At, begin)
+	w.model.at(fault.At+fault.For, end)
+}
+
+func (w *modelWorker) resume() {
+	for _, message := range w.unread {
+		message.link.post(message.receive)
+	}
+	w.paused, w.unread = false, nil
+}
+
+func (w *modelWorker) die() {
+	for _, l := range w.links {
+		l.close()
+	}
+}
+
+func (w *modelWorker) restart() {
+	for i, l := range w.links {
+		if l.closed {
+			w.links[i] = w.connect(l.gateway)
+		}
+	}
+}
+
+// A modelLink implements scheduler.Link. Only post may be called outside the model's own goroutine.
+type modelLink struct {
+	worker  *modelWorker
+	gateway *scheduler.Scheduler
+	known   *scheduler.Worker
+	tasks   map[work.TaskID]*modelTask
+	held    work.CPU
+	heard   time.Time
+	// heartbeat runs only while there are tasks.
+	heartbeat *time.Timer
+	closed    bool
+}
+
+type modelTask struct {
+	work.Task
+	attempt *modelAttempt
+	cancel  context.CancelFunc
+}
+
+func (w *modelWorker) connect(g *scheduler.Scheduler) *modelLink {
+	l := &modelLink{worker: w, gateway: g, tasks: map[work.TaskID]*modelTask{}}
+	l.known = g.Connect(w.member, w.Referee, l)
+	l.heartbeat = time.AfterFunc(0, func() { l.say(func() {}) })
+	return l
+}
+
+func (l *modelLink) close() {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	for id := range l.tasks {
+		l.end(id)
+	}
+	l.gateway.Disconnect(l.known)
+}
+
+func (l *modelLink) Abort() {
+	l.post(func() {
+		l.close()
+		l.worker.restart()
+	})
+}
+
+func (l *modelLink) Queue(send scheduler.Send) { l.post(func() { l.receive(send) }) }
+func (l *modelLink) Heard() time.Time          { return l.heard }
+func (*modelLink) CaughtUp(time.Time) bool     { return true }
+func (*modelLink) Arrived() uint64             { return 0 }
+func (*modelLink) Kbps() uint32                { return 0 }
+
+func (l *modelLink) post(receive func()) {
+	m := l.worker.model
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.mail = append(m.mail, modelMessage{l, receive})
+}
+
+// say sends the gateway a message, behind the worker's load.
+func (l *modelLink) say(message func()) {
+	l.post(func() {
+		load := work.Load{Capacity: l.worker.capacity, Credit: l.worker.capacity}
+		for _, other := range l.worker.links {
+			if other != l {
+				load.Credit -= min(other.held, load.Credit)
+			}
+		}
+		l.heard = time.Now()
+		l.gateway.Heard(l.heard, l.known, load)
+		if message(); len(l.tasks) > 0 {
+			l.heartbeat.Reset(work.HeartbeatEvery)
+		}
+	})
+}
+
+func (l *modelLink) receive(send scheduler.Send) {
+	switch head := send.Head.(type) {
+	case *work.Assign:
+		l.assign(head, send.Owner.(*modelSegment).channel)
+	case *work.Chunk:
+		if a := l.attempt(head.Attempt); a != nil {
+			a.simulation.Write(segment.Prefix{Ms: head.Ms})
+		}
+	case *work.Trailer:
+		if a := l.attempt(head.Attempt); a != nil {
+			a.simulation.Close(&validate.Expectation{Source: head.Source})
+		}
+	case *work.Cancel:
+		l.end(head.ID)
+		l.say(func() { l.gateway.Declined(l.known, head.ID, work.Cancelled, "") })
+	case *work.Market:
+		l.say(func() {})
+	}
+}
+
+func (l *modelLink) assign(assign *work.Assign, c *scenario.Channel) {
+	if len(l.tasks) == 0 {
+		l.heartbeat.Reset(work.HeartbeatEvery)
+	}
+	m, a := l.worker.model, &modelAttempt{link: l, tasks: assign.Tasks}
+	var jobs []job
+	for _, task := range assign.Tasks {
+		ctx, cancel := context.WithCancel(context.Background())
+		l.tasks[task.ID], l.held = &modelTask{task, a, cancel}, l.held+task.Cost
+		jobs = append(jobs, job{ctx, drawBurst(m.random, m.Service, m.Service.Time(m.random, renditionIndex(task.Profile), c.Cost, c.Period), l.worker.Speed)})
+	}
+	a.simulation = simulate(l.worker.cpu, assign.Header.NominalMs, jobs, a)
+}
+
+func (l *modelLink) attempt(id work.TaskID) *modelAttempt {
+	for next := range work.TaskID(len(ladder)) {
+		if t := l.tasks[id+next]; t != nil && t.attempt.tasks[0].ID == id {
+			return t.attempt
+		}
+	}
+	return nil
+}
+
+// end reports whether the task was still running.
+func (l *modelLink) end(id work.TaskID) bool {
+	t := l.tasks[id]
+	if t != nil {
+		t.cancel()
+		l.held -= t.Cost
+		delete(l.tasks, id)
+	}
+	return t != nil
+}
+
+// A modelAttempt is the transcoder to which a simulation passes the chunks that it has finished.
+type modelAttempt struct {
+	link       *modelLink
+	tasks      []work.Task
+	simulation *simulation
+}
+
+func (*modelAttempt) Used() time.Duration { return 0 }
+
+func (a *modelAttempt) Write(p segment.Prefix) {
+	a.link.say(func() { a.link.gateway.Progress(time.Now(), a.link.known, a.tasks[0].ID, p.Ms) })
+}
+
+func (a *modelAttempt) Close(*validate.Expectation) {
+	a.link.say(func() {
+		for _, task := range a.tasks {
+			if a.link.end(task.ID) {
+				a.link.deliver(task)
+			}
+		}
+	})
+}
+
+// deliver sends a result. The right output's hash is zero.
+func (l *modelLink) deliver(task work.Task) {
+	w, m := l.worker, l.worker.model
+	for _, claim := range task.Claims {
+		if claim.Output != (proof.Hash{}) {
+			m.workerOf(claim.Worker).ban()
+		}
+	}
+	out := &scheduler.Output{Receipt: proof.Receipt{Worker: w.member.Key}}
+	if share, open := w.ShareAt(time.Since(m.zero), 1, task.Profile); w.Strategy != scenario.Honest && open && m.random.Float64() < share {
+		out.Receipt.Output = proof.Sum(w.member.Key[:])
+	}
+	l.gateway.Delivered(l.known, task.ID, out)
+}
+
+func (w *modelWorker) ban() {
+	w.member.Banned = true
+	for _, l := range w.links {
+		l.gateway.Update(w.member)
+	}
+}
