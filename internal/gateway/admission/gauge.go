@@ -74,8 +74,8 @@ type gauge struct {
 	tuning
 	// Reading is the last. The arrays have the last few, oldest first. unease is the delay in multiples of calm.
 	Reading
-	delays                [standing]time.Duration
-	demands, busy, unease [2 * takesEffect / ObserveEvery]float64
+	delays                           [standing]time.Duration
+	demands, estimates, busy, unease [2 * takesEffect / ObserveEvery]float64
 	// harmfulFor is by the clock, since a starved process takes few readings.
 	harmfulFor time.Duration
 
@@ -89,6 +89,7 @@ type gauge struct {
 	cutDelay time.Duration
 	// nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
 	cutAt, nextCut, wantedAt time.Time
+	good                     knownGood
 }
 
 func (g *gauge) exact() bool { return g.shows == 0 }
@@ -127,6 +128,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	g.Reading = r
 	push(g.delays[:], r.Delay)
 	push(g.demands[:], demand)
+	push(g.estimates[:], r.Estimate)
 	push(g.busy[:], r.Busy)
 	push(g.unease[:], min(r.Delay, g.tuning.late).Seconds()/g.calm.Seconds())
 	if now.Sub(g.cutAt) <= takesEffect && g.cutDelay > 0 {
@@ -159,6 +161,8 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	} else if max(usual, r.Delay) < g.calm {
 		g.proven, g.cutDelay = slices.Min(g.demands[len(g.demands)/2:]), 0
 		g.raise(now, one)
+		g.noteKnownGood(now)
+		g.restoreKnownGood(one)
 	}
 }
 
@@ -200,6 +204,9 @@ func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 func (g *gauge) cut(now time.Time, from, to float64) {
 	if g.cutDelay == 0 {
 		g.hold = min(max(2*g.hold, firstHold), longestHold)
+	}
+	if g.good.restored {
+		g.good = knownGood{}
 	}
 	g.limit, g.ceiling, g.cutAt, g.cutDelay = to, from, now, g.Delay
 	g.nextCut = now.Add(time.Duration((3 - 2*to/from) * float64(takesEffect)))

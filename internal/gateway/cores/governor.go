@@ -28,6 +28,8 @@ type sample struct {
 	clock pause.Clock
 	spare float64
 	slept sleepLog
+	// cores is how many spare is of, or 0 if the kernel does not tell.
+	cores int
 	Use
 }
 
@@ -78,9 +80,8 @@ func (g *Governor) Run(ctx context.Context) error {
 		s.clock.Tick(s.at)
 		s.slept = last.slept.with(s.clock.Elapsed(s.at).Slept)
 		if s.Use = last.Use; s.at.Sub(measured.at) >= busyOver {
-			var cores int
-			s.spare, cores = spareTime()
-			s.measure(&measured, float64(most), float64(cores))
+			s.spare, s.cores = spareTime()
+			s.measure(&measured, float64(most))
 			measured = s
 		}
 		g.last.Store(&s)
@@ -91,13 +92,13 @@ func (g *Governor) Run(ctx context.Context) error {
 	return nil
 }
 
-// measure finds the use of a process that may keep most of a machine's cores busy. Those are 0 if the kernel does not tell.
-func (s *sample) measure(last *sample, most, cores float64) {
+// measure finds the use of a process that may keep so many cores busy. If it has gained or lost cores, their spare time cannot be compared.
+func (s *sample) measure(last *sample, most float64) {
 	span := s.at.Sub(last.at).Seconds()
 	used := min((s.cpu-last.cpu).Seconds()/span, most)
 	busy, free := used/most, most-used
-	if spare := (s.spare - last.spare) / span; cores > 0 {
-		busy, free = max(busy, 1-spare/cores), min(free, spare)
+	if spare := (s.spare - last.spare) / span; s.cores > 0 && s.cores == last.cores {
+		busy, free = max(busy, 1-spare/float64(s.cores)), min(free, spare)
 	}
 	s.Use = Use{busy, used, free}
 }

@@ -11,9 +11,8 @@ type Meter struct{ last sample }
 // Use returns that since the last call. The first returns none.
 func (m *Meter) Use() Use {
 	s := sample{at: time.Now(), cpu: CPUTime()}
-	spare, cores := spareTime()
-	if s.spare = spare; !m.last.at.IsZero() {
-		s.measure(&m.last, float64(runtime.GOMAXPROCS(0)), float64(cores))
+	if s.spare, s.cores = spareTime(); !m.last.at.IsZero() {
+		s.measure(&m.last, float64(runtime.GOMAXPROCS(0)))
 	}
 	m.last = s
 	return s.Use

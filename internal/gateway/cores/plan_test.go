@@ -34,14 +34,15 @@ func TestCoresFollowTheLoad(t *testing.T) {
 }
 
 func TestUseCountsOtherProgramsAndTheProcessesOwnLimit(t *testing.T) {
-	use := func(used time.Duration, spare, most, cores float64) Use {
-		s := sample{at: time.Unix(1, 0), cpu: used, spare: spare}
-		s.measure(&sample{at: time.Unix(0, 0)}, most, cores)
+	use := func(used time.Duration, spare, most float64, cores int) Use {
+		s := sample{at: time.Unix(1, 0), cpu: used, spare: spare, cores: cores}
+		s.measure(&sample{at: time.Unix(0, 0), cores: 8}, most)
 		return s.Use
 	}
 	require.Equal(t, Use{1, 2, 0}, use(2*time.Second, 6, 2, 8), "it fills what it may use")
 	require.Equal(t, Use{0.875, 1, 1}, use(time.Second, 1, 8, 8), "other programs fill its machine")
 	require.Equal(t, Use{0.125, 1, 7}, use(time.Second, 0, 8, 0), "the kernel does not tell")
+	require.Equal(t, Use{0.125, 1, 7}, use(time.Second, -9000, 8, 4), "it has just lost four cores, and their totals")
 }
 
 func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
