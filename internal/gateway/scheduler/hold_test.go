@@ -106,6 +106,7 @@ func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T)
 
 func TestACheckThatBeginsAfterPartsWereShownIsFollowedByARerun(t *testing.T) {
 	w := partsWorld(t, 3)
+	w.fleet[3].Cores = 3 // A referee with idle cores would take the check itself.
 	o, log := w.streamParts(false)
 	w.until(t, func() bool { return len(log.released) == 2 })
 	o.CheckAll()

@@ -99,6 +99,7 @@ type progress struct {
 	finished   int
 	finishedAt time.Time
 	lag        lag
+	crawl
 	// lagged says that it has been behind at some time, which a worker can choose to be, and laggedEarly that it was before its last chunk.
 	lagged, laggedEarly bool
 	// starved says that the gateway has kept its source waiting for so long that its worker may give it up.
@@ -168,6 +169,7 @@ func (a *attempt) reach(now time.Time, ms uint32) {
 	for a.finished < len(a.chunks) && a.chunks[a.finished].toMs <= ms && !a.chunks[a.finished].last {
 		// The round trip may have been timed at a busy moment.
 		a.worker.roundTrip = min(a.worker.roundTrip, max(now.Sub(a.chunks[a.finished].sentAt), 0))
+		a.timeChunk(now)
 		if a.finishedAt = a.expected(); now.Before(a.finishedAt) {
 			a.finishedAt = now
 		}
@@ -200,13 +202,13 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	if partDue, owesPart := a.partDue(); owesPart && (!owes || partDue.Before(due)) {
 		due, owes = partDue, true
 	}
-	switch {
-	case !owes || !s.overdue(a.worker, due):
-		return keepingUp
-	case s.now.Sub(due) > stuckAfter:
+	switch overdue := owes && s.overdue(a.worker, due); {
+	case overdue && s.now.Sub(due) > stuckAfter:
 		return stuck
+	case overdue || s.crawls(a):
+		return behind
 	}
-	return behind
+	return keepingUp
 }
 
 // noteQueue follows each chunk. In a full fleet segments start late and in bunches, and a hedge of one that only waits its turn adds to the queue.

@@ -80,6 +80,9 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
 		return false
 	}
+	if why == purposeCheck && s.checkOnIdleReferee(jobs) {
+		return true
+	}
 	from := 0
 	if why == purposeFirst {
 		if from = len(jobs) - len(s.uncut(jobs)); from == len(jobs) {
