@@ -13,7 +13,12 @@ func TestABanHoldsThoughOnlyWorkersLinkItsRefereeToTheLedger(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("cuts need root")
 	}
-	_, output, _ := play(t, mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola"), "verdict-stranded")
+	verdict, output, _ := play(t, mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola"), "verdict-stranded")
+	for _, rule := range verdict.Rules {
+		if rule.Promise == "P7" {
+			require.Positive(t, rule.Checked, rule.Rule)
+		}
+	}
 	require.NotRegexp(t, `P7 \w+_referee_away`, output, "a cheat was still free 10 s after its finding")
 	require.NotContains(t, output, "BROKEN P7")
 }

@@ -41,12 +41,15 @@ func (f *Fleet) sendNotice(verdict *work.Verdict) {
 	f.config.Incarnation.Sign(f.config.Network, notice)
 	f.post(func() {
 		for _, l := range f.links {
-			if l.makesParts { // The protocol that has no parts has no notices.
+			if l.carriesNotices() {
 				l.Queue(scheduler.Send{Kind: work.KindBanNotice, Head: notice})
 			}
 		}
 	})
 }
+
+// carriesNotices is false for the older protocol, which has no parts either.
+func (l *link) carriesNotices() bool { return l.makesParts }
 
 // receiveNotice verifies only what is news. So each verification either adds a true verdict or ends the link.
 func (l *link) receiveNotice(ctx context.Context, frame transport.Frame) error {
