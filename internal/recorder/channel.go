@@ -66,10 +66,13 @@ type channel struct {
 	nextRepair time.Time
 	// savedTip is the one whose index is on the disk.
 	savedTip recording.Tip
+
+	withdrawals withdrawals
+	withdrawing bool
 }
 
 // apply takes the channel's part of a feed, and returns the segments that are new.
-func (c *channel) apply(epoch uint64, feed *v1.ChannelFeed) (added []*segment, err error) {
+func (c *channel) apply(epoch, date uint64, feed *v1.ChannelFeed) (added []*segment, err error) {
 	var change playlistv1.Change
 	if err := proto.Unmarshal(feed.Change, &change); err != nil {
 		return nil, fmt.Errorf("the feed of channel %q: %w", c.Name, err)
@@ -95,6 +98,7 @@ func (c *channel) apply(epoch uint64, feed *v1.ChannelFeed) (added []*segment, e
 			added = append(added, seg)
 		}
 	}
+	c.noteFedWithdrawals(change.Withdrawals, date)
 	if len(feed.Change) > 0 {
 		if from := proof.Position(change.From); from > c.next.Position {
 			c.seenFrom = from
@@ -194,7 +198,8 @@ func (c *channel) shouldWrite() bool {
 }
 
 func (c *channel) shouldRepair() bool {
-	return c.lease.duty != v1.ChannelFeed_DUTY_NONE && !c.repairing && time.Now().After(c.nextRepair)
+	hasWork := c.lease.duty != v1.ChannelFeed_DUTY_NONE || len(c.withdrawals.pending) > 0
+	return hasWork && !c.repairing && time.Now().After(c.nextRepair)
 }
 
 func later(a, b time.Time) time.Time {
@@ -206,7 +211,7 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
-	if len(c.queue) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
+	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}
 	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)

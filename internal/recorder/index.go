@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -49,18 +50,16 @@ func readChecked(path string) []byte {
 // remove may fail. A channel that stays is found to be finished after the next start.
 func (f indexFolder) remove(c recording.Channel) { _ = os.RemoveAll(f.path(c, "")) }
 
-// tips returns those that an earlier run left, and removes each folder that has none.
-func (f indexFolder) tips() (tips []recording.Tip) {
-	channels, _ := os.ReadDir(string(f))
+// loadIndexes takes what an earlier run left. A damaged folder stays until its channel is next recorded.
+func (r *Recorder) loadIndexes() {
+	channels, _ := os.ReadDir(r.Index)
 	for _, channel := range channels {
-		folder := filepath.Join(string(f), channel.Name())
+		folder := filepath.Join(r.Index, channel.Name())
 		if tip, err := recording.DecodeTip(readChecked(filepath.Join(folder, tipFile))); err == nil {
-			tips = append(tips, tip)
-		} else {
-			_ = os.RemoveAll(folder)
+			r.channel(tip.Ref.Channel).setTip(tip, time.Time{})
 		}
+		r.noteEncodedWithdrawals(readChecked(filepath.Join(folder, withdrawalsFile)))
 	}
-	return tips
 }
 
 func (f indexFolder) page(head *recording.Head, index int) ([]recording.Entry, error) {

@@ -42,8 +42,9 @@ func (r *Recorder) Handler(roleOf func(*http.Request) proof.Role, library http.H
 
 // GetTip implements Peer.
 func (r *Recorder) GetTip(_ context.Context, request *pb.GetTipRequest) (*pb.Copy, error) {
-	reply := new(pb.Copy)
-	if tip := r.knownTip(recording.ChannelFromProto(request.Channel)); tip.After(request.Recording, request.Pack) {
+	channel := recording.ChannelFromProto(request.Channel)
+	reply := &pb.Copy{Withdrawals: encodeWithdrawals(channel, r.pendingWithdrawals(channel))}
+	if tip := r.knownTip(channel); tip.After(request.Recording, request.Pack) {
 		reply.Data = tip.Encode()
 	}
 	return reply, nil

@@ -26,7 +26,7 @@ func (r *Recorder) Head(ctx context.Context, ref recording.Ref) (*recording.Head
 		return nil, err
 	}
 	steps := r.unstored(tip)
-	if len(steps) == 0 {
+	if tip.Closed() || len(steps)+len(r.pendingWithdrawals(ref.Channel)) == 0 {
 		return tip.Head, nil
 	}
 	return r.sign(tip.Preview(), steps, false).Head, nil

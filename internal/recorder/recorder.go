@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -49,6 +50,7 @@ type Parts struct {
 	Store    *recording.Store
 	Gateways Gateways
 	Events   Events
+	Ledger   library.Ledger
 	// Peer returns a client of another recorder.
 	Peer func(*v1.Recorder) Peer
 	// Spool is the folder for overdue segments, and Index that for the indexes of live recordings.
@@ -59,6 +61,7 @@ type Parts struct {
 // A Recorder may be called by any goroutine.
 type Recorder struct {
 	Parts
+	Library *library.Library
 	// memory bounds the segments that have been fetched, and catchUpMemory those that are read back from the spool.
 	memory, catchUpMemory *semaphore.Weighted
 	fetches, copies       *semaphore.Weighted
@@ -88,21 +91,20 @@ func New(parts Parts) (*Recorder, error) {
 		memory: semaphore.NewWeighted(parts.MemoryBytes / 2), catchUpMemory: semaphore.NewWeighted(parts.MemoryBytes / 4),
 	}
 	r.life, r.end = context.WithCancel(context.Background())
+	r.Library = library.New(r.Store, r, r.Ledger, r.Network, r.Identity)
 	r.Store.OnDelete = r.learnTip
 	spooled, err := readSpool(parts.Spool)
 	for _, seg := range spooled {
 		r.channel(seg.channel).insert(seg)
 	}
-	for _, tip := range r.index.tips() {
-		r.channel(tip.Ref.Channel).setTip(tip, time.Time{})
-	}
+	r.loadIndexes()
 	return r, err
 }
 
 // channel begins to follow one, if need be. It needs r.mu.
 func (r *Recorder) channel(name recording.Channel) *channel {
 	if r.channels[name] == nil {
-		r.channels[name] = &channel{Channel: name, othersAdvanced: time.Now()}
+		r.channels[name] = &channel{Channel: name, othersAdvanced: time.Now(), withdrawals: withdrawals{known: map[recording.Withdrawal]bool{}}}
 	}
 	return r.channels[name]
 }
@@ -117,7 +119,7 @@ func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 	r.recorders, r.date, r.fed = feed.Recorders, uint64(feed.UnixMs), time.Now()
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
-		added, err := c.apply(feed.RestoreEpoch, one)
+		added, err := c.apply(feed.RestoreEpoch, r.date, one)
 		if err != nil {
 			return err
 		}

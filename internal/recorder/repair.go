@@ -29,6 +29,7 @@ type span struct{ from, until recording.Cursor }
 
 // repair takes a channel's turn.
 func (r *Recorder) repair(c *channel) {
+	r.saveWithdrawals(c.Channel)
 	r.copyTip(r.life, c)
 	r.mu.Lock()
 	saved, tip := c.savedTip, c.tip
@@ -57,6 +58,10 @@ func (r *Recorder) repair(c *channel) {
 func (r *Recorder) beginRepair(c *channel) {
 	c.repairing, c.nextRepair = true, time.Now().Add(repairEvery+rand.N(packJitter))
 	r.tasks.Go(func() { r.repair(c) })
+	if len(c.withdrawals.pending) > 0 && !c.withdrawing {
+		c.withdrawing = true
+		go r.storeWithdrawals(c) // Like a write, it may hang.
+	}
 }
 
 // peersFor returns the other recorders. A channel's owner and its backup are among the first two.
@@ -72,7 +77,7 @@ func (r *Recorder) indexPeers(channel string) []*v1.Recorder {
 	return peers[:min(len(peers), 2)]
 }
 
-// copyTip learns of the packs that others have written.
+// copyTip learns of the packs that others have written, and of their withdrawals.
 func (r *Recorder) copyTip(ctx context.Context, c *channel) {
 	for _, peer := range r.indexPeers(c.Name) {
 		request := &pb.GetTipRequest{Channel: c.Proto()}
@@ -84,6 +89,7 @@ func (r *Recorder) copyTip(ctx context.Context, c *channel) {
 			return
 		}
 		reply, _ := r.Peer(peer).GetTip(ctx, request)
+		r.noteEncodedWithdrawals(reply.GetWithdrawals())
 		if tip, err := recording.DecodeTip(reply.GetData()); err == nil {
 			r.learnTip(tip)
 		}

@@ -69,10 +69,9 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
 	tasks.Go(func() error { return p.giveUpOnUnknownStore(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
-	recordings := library.New(p.Store, p.Recorder, p.ledger.Library(), p.Network, p.Identity)
 	// Half of the cores are left for recording.
-	recordings.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
-	tasks.Go(func() error { recordings.RunRetention(ctx, p.Owns); return nil })
+	p.Library.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
+	tasks.Go(func() error { p.Library.RunRetention(ctx, p.Owns); return nil })
 	tasks.Go(func() error {
 		for p.revoked.Load() == nil { // Callers wait until the first feed has said whose keys are revoked.
 			if !pace.Sleep(ctx, tickInterval) {
@@ -81,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
-		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.Handler(roleOf, recordings.Handler(roleOf)))
+		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.Handler(roleOf, p.Library.Handler(roleOf)))
 	})
 	return tasks.Wait()
 }
@@ -108,7 +107,7 @@ func open(ctx context.Context, config Config) (*process, error) {
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
 		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
-		Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
+		Ledger: p.ledger.Library(), Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("recorder.dir: %w", err)

@@ -69,6 +69,7 @@ type channel struct {
 	// playlist has this epoch's entries, and history those of all epochs that should be recorded.
 	playlist       []playlist.Entry
 	history        []listing
+	withdrawals    []*playlistv1.Withdrawal
 	broadcast      uint64
 	broadcastStart proof.Position
 	blobs          map[proof.Hash][]byte
@@ -244,6 +245,11 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	for _, e := range w.kept(c) {
 		if e.Position >= next {
 			change.Entries = append(change.Entries, playlist.EntryProto(&e))
+		}
+		for _, withdrawal := range c.withdrawals {
+			if withdrawal.Position == uint64(e.Position) {
+				change.Withdrawals = append(change.Withdrawals, withdrawal)
+			}
 		}
 	}
 	change.From = uint64(len(c.playlist) - len(change.Entries))

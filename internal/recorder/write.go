@@ -161,6 +161,7 @@ func (r *Recorder) sign(draft *recording.Draft, steps []step, ready bool) *recor
 			draft.AddRungs(s.segment.ladder)
 		}
 	}
+	draft.Withdraw(r.pendingWithdrawals(draft.Channel()))
 	return draft.Sign(r.Network, r.Identity, ready)
 }
 

@@ -7,6 +7,9 @@ import (
 	"iter"
 
 	"gocloud.dev/gcerrors"
+
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A clip is a recording whose packs hold copies of another's segments, so it outlives that one. An MP4 of it lies beside them.
@@ -36,10 +39,23 @@ func (s *Store) Clips(ctx context.Context, channel Channel) iter.Seq2[Ref, error
 	return s.refsUnder(ctx, channel, Ref{channel, FirstClip}.parentPrefix())
 }
 
-func (r Ref) mp4Key() string { return r.prefix() + "video.mp4" }
+// mp4Key changes with each withdrawal, since no object is ever replaced.
+func (h *Head) mp4Key() string {
+	if len(h.Manifest.Withdrawn) == 0 {
+		return h.Ref.prefix() + "video.mp4"
+	}
+	var withdrawn []byte
+	for _, w := range h.Manifest.Withdrawn {
+		withdrawn = canon.Append(withdrawn, &w)
+	}
+	return h.Ref.prefix() + "video-" + proof.Sum(withdrawn).String() + ".mp4"
+}
+
+// RemoveMP4 is for that of a head which a later one has replaced.
+func (s *Store) RemoveMP4(ctx context.Context, clip *Head) error { return s.remove(ctx, clip.mp4Key()) }
 
 // WriteMP4 stores a clip's, unless another recorder has, and returns its size.
-func (s *Store) WriteMP4(ctx context.Context, clip Ref, parts [][]byte) (size uint64, _ error) {
+func (s *Store) WriteMP4(ctx context.Context, clip *Head, parts [][]byte) (size uint64, _ error) {
 	for _, part := range parts {
 		size += uint64(len(part))
 	}
@@ -53,7 +69,7 @@ func (s *Store) WriteMP4(ctx context.Context, clip Ref, parts [][]byte) (size ui
 func (d *Draft) CountBytes(size uint64) { d.head.Bytes += size }
 
 // ReadMP4 returns up to length bytes of a clip's, and the size of the whole.
-func (s *Store) ReadMP4(ctx context.Context, clip Ref, offset, length int64) (data []byte, size int64, _ error) {
+func (s *Store) ReadMP4(ctx context.Context, clip *Head, offset, length int64) (data []byte, size int64, _ error) {
 	r, err := s.Bucket.NewRangeReader(ctx, clip.mp4Key(), offset, length, nil)
 	if gcerrors.Code(err) == gcerrors.NotFound && s.folderIsThere() == nil {
 		return nil, 0, ErrNotFound

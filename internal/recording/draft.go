@@ -31,6 +31,9 @@ func (t Tip) Preview() *Draft {
 	return &Draft{head: *t.Head, entries: slices.Clone(t.OpenPage), body: newPackBody()}
 }
 
+// Channel returns that of the recording.
+func (d *Draft) Channel() Channel { return d.head.Ref.Channel }
+
 // NoteAnnounced records that events have been sent for that many lost gaps.
 func (d *Draft) NoteAnnounced(gaps uint32) { d.head.AnnouncedGaps = max(d.head.AnnouncedGaps, gaps) }
 

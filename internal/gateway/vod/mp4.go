@@ -2,6 +2,7 @@ package vod
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
@@ -47,8 +48,11 @@ func (m *mp4Reader) ReadAt(p []byte, offset int64) (n int, _ error) {
 	for n < len(p) {
 		at := offset + int64(n)
 		if at < m.request.Offset || at >= m.request.Offset+int64(len(m.piece.Body)) {
+			size := m.piece.Size
 			if err := m.fetch(at); err != nil {
 				return n, err
+			} else if m.piece.Size != size {
+				return n, errors.New("the clip's MP4 has been made anew, without video that was withdrawn")
 			}
 		}
 		if len(m.piece.Body) == 0 {

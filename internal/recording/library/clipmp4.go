@@ -31,6 +31,15 @@ func mp4Choices(ladder []proof.Profile, entries []recording.Entry) ([]string, er
 	return nil, invalid("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
 }
 
+// storeMP4 makes a clip's from some entries of a source, and returns its size.
+func (l *Library) storeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry, clip *recording.Head) (uint64, error) {
+	parts, err := l.makeMP4(ctx, source, entries)
+	if err != nil {
+		return 0, err
+	}
+	return l.store.WriteMP4(ctx, clip, parts)
+}
+
 func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry) ([][]byte, error) {
 	choices, err := mp4Choices(source.Ladder, entries)
 	if err != nil {

@@ -52,14 +52,14 @@ func (l *Library) clipEntries(ctx context.Context, head *recording.Head, r ClipR
 	if last, err = l.entryAt(ctx, head, endMs-1); err != nil {
 		return 0, 0, err
 	}
+	entries, err := l.entries(ctx, head, first, last)
+	if err != nil {
+		return 0, 0, err
+	}
 	var playable []int
-	for number := first; number <= last; number++ {
-		entry, err := l.entry(ctx, head, number)
-		if err != nil {
-			return 0, 0, err
-		}
-		if entry.Gap == 0 {
-			playable = append(playable, number)
+	for i := range entries {
+		if entries[i].Gap == 0 {
+			playable = append(playable, first+i)
 		}
 	}
 	if len(playable) == 0 {

@@ -81,19 +81,11 @@ func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipP
 	if err != nil {
 		return clip, err
 	}
-	var entries []recording.Entry
-	for n := plan.First; n <= plan.Last; n++ {
-		entry, err := l.entry(ctx, source, n)
-		if err != nil {
-			return clip, err
-		}
-		entries = append(entries, *entry)
-	}
-	mp4, err := l.makeMP4(ctx, source, entries)
+	entries, err := l.entries(ctx, source, plan.First, plan.Last)
 	if err != nil {
 		return clip, err
 	}
-	mp4Bytes, err := l.store.WriteMP4(ctx, clip.Ref, mp4)
+	mp4Bytes, err := l.storeMP4(ctx, source, entries, clip.Head)
 	if err != nil {
 		return clip, err
 	}

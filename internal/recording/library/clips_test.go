@@ -87,7 +87,7 @@ func TestAClipOutlivesItsRecordingButNotItsChannel(t *testing.T) {
 
 	w.ledger.states[news] = pb.GetRetentionResponse_STATE_DELETED
 	w.sweep()
-	_, _, err = w.store.ReadMP4(t.Context(), recording.Ref{Channel: news, Number: recording.FirstClip}, 0, 1)
+	_, _, err = w.store.ReadMP4(t.Context(), &recording.Head{Ref: recording.Ref{Channel: news, Number: recording.FirstClip}}, 0, 1)
 	require.ErrorIs(t, err, recording.ErrNotFound)
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A playlist or a manifest shows how far the recording has come, and needs a recent head. An entry never changes.
+// A playlist or a manifest shows how far the recording has come, and needs a recent head. An entry changes only if it is withdrawn.
 const playlistHeadAge, entryHeadAge = 250 * time.Millisecond, 10 * time.Second
 
 // No recorder is waited for that would have to be an hour of entries ahead of this one.
@@ -79,7 +79,7 @@ func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileReques
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
 	} else if r.Name == MP4File && head.Ref.IsClip() {
-		file.Body, file.Size, err = l.store.ReadMP4(ctx, head.Ref, r.Offset, mp4PieceBytes)
+		file.Body, file.Size, err = l.store.ReadMP4(ctx, head, r.Offset, mp4PieceBytes)
 	} else if gapName.MatchString(r.Name) {
 		file.Body = []byte(GapSegment)
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
@@ -100,27 +100,38 @@ func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileReques
 	return file, err
 }
 
-// pageUpTo returns the entries of a page, up to and including the one with this number.
-func (l *Library) pageUpTo(ctx context.Context, head *recording.Head, last int) ([]recording.Entry, error) {
-	if last >= int(head.Manifest.Entries) {
-		if head.Manifest.Ready || last > int(head.Manifest.Entries)+farAhead {
-			return nil, errNoFile
-		}
-		return nil, errBehind
+// checkNumber fails unless the head has an entry with this number.
+func checkNumber(head *recording.Head, number int) error {
+	switch entries := int(head.Manifest.Entries); {
+	case number < entries:
+		return nil
+	case head.Manifest.Ready, number > entries+farAhead:
+		return errNoFile
 	}
-	entries, err := l.page(ctx, head, last/proof.PageEntries)
-	if err != nil {
-		return nil, err
-	}
-	return entries[:last%proof.PageEntries+1], nil
+	return errBehind
 }
 
 func (l *Library) entry(ctx context.Context, head *recording.Head, number int) (*recording.Entry, error) {
-	entries, err := l.pageUpTo(ctx, head, number)
+	if err := checkNumber(head, number); err != nil {
+		return nil, err
+	}
+	page, err := l.page(ctx, head, number/proof.PageEntries)
 	if err != nil {
 		return nil, err
 	}
-	return &entries[len(entries)-1], nil
+	return &page[number%proof.PageEntries], nil
+}
+
+// entries returns those from first to last.
+func (l *Library) entries(ctx context.Context, head *recording.Head, first, last int) (entries []recording.Entry, _ error) {
+	for number := first; number <= last; number++ {
+		entry, err := l.entry(ctx, head, number)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, *entry)
+	}
+	return entries, nil
 }
 
 // entryAt returns the number of the entry that plays at a moment, which must be before the head's end.
@@ -138,8 +149,14 @@ func (l *Library) signedPage(ctx context.Context, head *recording.Head, index, l
 	if length > proof.PageEntries {
 		return nil, errNoFile
 	}
-	entries, err := l.pageUpTo(ctx, head, index*proof.PageEntries+length-1)
-	return canon.Marshal(new(recording.Public(entries))), err
+	if err := checkNumber(head, index*proof.PageEntries+length-1); err != nil {
+		return nil, err
+	}
+	entries, err := l.wholePage(ctx, head, index)
+	if err != nil {
+		return nil, err
+	}
+	return canon.Marshal(new(recording.Public(entries[:length]))), nil
 }
 
 // blob reads an entry's segment or proof.

@@ -146,8 +146,14 @@ func (l *Library) readPage(ctx context.Context, head *recording.Head, index int)
 	return entries[:count], nil
 }
 
-// page is readPage through a cache.
+// page returns one without what has been withdrawn.
 func (l *Library) page(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
+	entries, err := l.wholePage(ctx, head, index)
+	return head.WithoutWithdrawn(index, entries), err
+}
+
+// wholePage is readPage through a cache.
+func (l *Library) wholePage(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error) {
 	key := pageKey{head.Manifest.ID, head.Pages[index].Location}
 	if entries, ok := l.pages.Get(key); ok {
 		return entries, nil

@@ -25,6 +25,8 @@ type pageTextKey struct {
 	mediaForm
 	page        proof.Hash
 	first, last int
+	// withdrawn is the manifest's list, as text.
+	withdrawn string
 }
 
 func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form mediaForm) ([][]byte, error) {
@@ -36,10 +38,10 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 	if err != nil {
 		return nil, err
 	}
-	firstPage := first / proof.PageEntries
+	firstPage, withdrawn := first/proof.PageEntries, fmt.Sprint(head.Manifest.Withdrawn)
 	texts, err := readAll(ctx, last/proof.PageEntries-firstPage+1, func(ctx context.Context, i int) ([]byte, error) {
 		start := (firstPage + i) * proof.PageEntries
-		key := pageTextKey{form, head.Manifest.Pages[firstPage+i], max(first, start), min(last, start+proof.PageEntries-1)}
+		key := pageTextKey{form, head.Manifest.Pages[firstPage+i], max(first, start), min(last, start+proof.PageEntries-1), withdrawn}
 		return l.pageText(ctx, head, key, choices)
 	})
 	kind, end := "EVENT", ""
@@ -98,6 +100,7 @@ func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTe
 	if err != nil {
 		return nil, err
 	}
+	entries = head.WithoutWithdrawn(key.first/proof.PageEntries, entries)
 	text := renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium)
 	if final := len(entries) == proof.PageEntries || head.Manifest.Ready; final {
 		l.pageTexts.Add(key, text)

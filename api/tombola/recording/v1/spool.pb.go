@@ -211,6 +211,119 @@ func (x *Tip) GetOpenPage() []byte {
 	return nil
 }
 
+// Withdrawals are a channel's renditions that were found wrong, and that the store may not know of yet.
+type Withdrawals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       *v1.RecordedChannel    `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
+	Withdrawals   []*Withdrawal          `protobuf:"bytes,2,rep,name=withdrawals" json:"withdrawals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withdrawals) Reset() {
+	*x = Withdrawals{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawals) ProtoMessage() {}
+
+func (x *Withdrawals) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawals.ProtoReflect.Descriptor instead.
+func (*Withdrawals) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Withdrawals) GetChannel() *v1.RecordedChannel {
+	if x != nil {
+		return x.Channel
+	}
+	return nil
+}
+
+func (x *Withdrawals) GetWithdrawals() []*Withdrawal {
+	if x != nil {
+		return x.Withdrawals
+	}
+	return nil
+}
+
+type Withdrawal struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Cursor            *v1.Cursor             `protobuf:"bytes,1,opt,name=cursor" json:"cursor,omitempty"`
+	Hash              []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	ListedAfterUnixMs uint64                 `protobuf:"varint,3,opt,name=listed_after_unix_ms,json=listedAfterUnixMs" json:"listed_after_unix_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Withdrawal) Reset() {
+	*x = Withdrawal{}
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withdrawal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withdrawal) ProtoMessage() {}
+
+func (x *Withdrawal) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
+func (*Withdrawal) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Withdrawal) GetCursor() *v1.Cursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Withdrawal) GetListedAfterUnixMs() uint64 {
+	if x != nil {
+		return x.ListedAfterUnixMs
+	}
+	return 0
+}
+
 // Asks for the Tip of a channel's newest recording, if that is later than this one.
 type GetTipRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -223,7 +336,7 @@ type GetTipRequest struct {
 
 func (x *GetTipRequest) Reset() {
 	*x = GetTipRequest{}
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +348,7 @@ func (x *GetTipRequest) String() string {
 func (*GetTipRequest) ProtoMessage() {}
 
 func (x *GetTipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[2]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +361,7 @@ func (x *GetTipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTipRequest.ProtoReflect.Descriptor instead.
 func (*GetTipRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{2}
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetTipRequest) GetChannel() *v1.RecordedChannel {
@@ -283,7 +396,7 @@ type GetPageRequest struct {
 
 func (x *GetPageRequest) Reset() {
 	*x = GetPageRequest{}
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +408,7 @@ func (x *GetPageRequest) String() string {
 func (*GetPageRequest) ProtoMessage() {}
 
 func (x *GetPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[3]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +421,7 @@ func (x *GetPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPageRequest.ProtoReflect.Descriptor instead.
 func (*GetPageRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{3}
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPageRequest) GetChannel() *v1.RecordedChannel {
@@ -337,7 +450,7 @@ type GetSegmentRequest struct {
 
 func (x *GetSegmentRequest) Reset() {
 	*x = GetSegmentRequest{}
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +462,7 @@ func (x *GetSegmentRequest) String() string {
 func (*GetSegmentRequest) ProtoMessage() {}
 
 func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[4]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +475,7 @@ func (x *GetSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{4}
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetSegmentRequest) GetChannel() *v1.RecordedChannel {
@@ -387,15 +500,17 @@ func (x *GetSegmentRequest) GetUntil() *v1.Cursor {
 }
 
 type Copy struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data" json:"data,omitempty"`
+	// For GetTip: the channel's Withdrawals.
+	Withdrawals   []byte `protobuf:"bytes,2,opt,name=withdrawals" json:"withdrawals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +522,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_recording_v1_spool_proto_msgTypes[5]
+	mi := &file_tombola_recording_v1_spool_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,12 +535,19 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{5}
+	return file_tombola_recording_v1_spool_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copy) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Copy) GetWithdrawals() []byte {
+	if x != nil {
+		return x.Withdrawals
 	}
 	return nil
 }
@@ -451,7 +573,15 @@ const file_tombola_recording_v1_spool_proto_rawDesc = "" +
 	"\trecording\x18\x02 \x01(\rR\trecording\x12\x12\n" +
 	"\x04pack\x18\x03 \x01(\rR\x04pack\x12\x12\n" +
 	"\x04head\x18\x04 \x01(\fR\x04head\x12\x1b\n" +
-	"\topen_page\x18\x05 \x01(\fR\bopenPage\"x\n" +
+	"\topen_page\x18\x05 \x01(\fR\bopenPage\"\x88\x01\n" +
+	"\vWithdrawals\x125\n" +
+	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12B\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2 .tombola.recording.v1.WithdrawalR\vwithdrawals\"}\n" +
+	"\n" +
+	"Withdrawal\x12*\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x12.tombola.v1.CursorR\x06cursor\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12/\n" +
+	"\x14listed_after_unix_ms\x18\x03 \x01(\x04R\x11listedAfterUnixMs\"x\n" +
 	"\rGetTipRequest\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12\x1c\n" +
 	"\trecording\x18\x02 \x01(\rR\trecording\x12\x12\n" +
@@ -462,9 +592,10 @@ const file_tombola_recording_v1_spool_proto_rawDesc = "" +
 	"\x11GetSegmentRequest\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12&\n" +
 	"\x04from\x18\x02 \x01(\v2\x12.tombola.v1.CursorR\x04from\x12(\n" +
-	"\x05until\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x05until\"\x1a\n" +
+	"\x05until\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x05until\"<\n" +
 	"\x04Copy\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xf8\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12 \n" +
+	"\vwithdrawals\x18\x02 \x01(\fR\vwithdrawals2\xf8\x01\n" +
 	"\vCopyService\x12I\n" +
 	"\x06GetTip\x12#.tombola.recording.v1.GetTipRequest\x1a\x1a.tombola.recording.v1.Copy\x12K\n" +
 	"\aGetPage\x12$.tombola.recording.v1.GetPageRequest\x1a\x1a.tombola.recording.v1.Copy\x12Q\n" +
@@ -483,40 +614,45 @@ func file_tombola_recording_v1_spool_proto_rawDescGZIP() []byte {
 	return file_tombola_recording_v1_spool_proto_rawDescData
 }
 
-var file_tombola_recording_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tombola_recording_v1_spool_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tombola_recording_v1_spool_proto_goTypes = []any{
 	(*Spooled)(nil),            // 0: tombola.recording.v1.Spooled
 	(*Tip)(nil),                // 1: tombola.recording.v1.Tip
-	(*GetTipRequest)(nil),      // 2: tombola.recording.v1.GetTipRequest
-	(*GetPageRequest)(nil),     // 3: tombola.recording.v1.GetPageRequest
-	(*GetSegmentRequest)(nil),  // 4: tombola.recording.v1.GetSegmentRequest
-	(*Copy)(nil),               // 5: tombola.recording.v1.Copy
-	(*v1.RecordedChannel)(nil), // 6: tombola.v1.RecordedChannel
-	(*v11.Entry)(nil),          // 7: tombola.playlist.v1.Entry
-	(*v11.Rung)(nil),           // 8: tombola.playlist.v1.Rung
-	(*v1.Cursor)(nil),          // 9: tombola.v1.Cursor
+	(*Withdrawals)(nil),        // 2: tombola.recording.v1.Withdrawals
+	(*Withdrawal)(nil),         // 3: tombola.recording.v1.Withdrawal
+	(*GetTipRequest)(nil),      // 4: tombola.recording.v1.GetTipRequest
+	(*GetPageRequest)(nil),     // 5: tombola.recording.v1.GetPageRequest
+	(*GetSegmentRequest)(nil),  // 6: tombola.recording.v1.GetSegmentRequest
+	(*Copy)(nil),               // 7: tombola.recording.v1.Copy
+	(*v1.RecordedChannel)(nil), // 8: tombola.v1.RecordedChannel
+	(*v11.Entry)(nil),          // 9: tombola.playlist.v1.Entry
+	(*v11.Rung)(nil),           // 10: tombola.playlist.v1.Rung
+	(*v1.Cursor)(nil),          // 11: tombola.v1.Cursor
 }
 var file_tombola_recording_v1_spool_proto_depIdxs = []int32{
-	6,  // 0: tombola.recording.v1.Spooled.channel:type_name -> tombola.v1.RecordedChannel
-	7,  // 1: tombola.recording.v1.Spooled.entry:type_name -> tombola.playlist.v1.Entry
-	8,  // 2: tombola.recording.v1.Spooled.ladder:type_name -> tombola.playlist.v1.Rung
-	6,  // 3: tombola.recording.v1.Tip.channel:type_name -> tombola.v1.RecordedChannel
-	6,  // 4: tombola.recording.v1.GetTipRequest.channel:type_name -> tombola.v1.RecordedChannel
-	6,  // 5: tombola.recording.v1.GetPageRequest.channel:type_name -> tombola.v1.RecordedChannel
-	6,  // 6: tombola.recording.v1.GetSegmentRequest.channel:type_name -> tombola.v1.RecordedChannel
-	9,  // 7: tombola.recording.v1.GetSegmentRequest.from:type_name -> tombola.v1.Cursor
-	9,  // 8: tombola.recording.v1.GetSegmentRequest.until:type_name -> tombola.v1.Cursor
-	2,  // 9: tombola.recording.v1.CopyService.GetTip:input_type -> tombola.recording.v1.GetTipRequest
-	3,  // 10: tombola.recording.v1.CopyService.GetPage:input_type -> tombola.recording.v1.GetPageRequest
-	4,  // 11: tombola.recording.v1.CopyService.GetSegment:input_type -> tombola.recording.v1.GetSegmentRequest
-	5,  // 12: tombola.recording.v1.CopyService.GetTip:output_type -> tombola.recording.v1.Copy
-	5,  // 13: tombola.recording.v1.CopyService.GetPage:output_type -> tombola.recording.v1.Copy
-	5,  // 14: tombola.recording.v1.CopyService.GetSegment:output_type -> tombola.recording.v1.Copy
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8,  // 0: tombola.recording.v1.Spooled.channel:type_name -> tombola.v1.RecordedChannel
+	9,  // 1: tombola.recording.v1.Spooled.entry:type_name -> tombola.playlist.v1.Entry
+	10, // 2: tombola.recording.v1.Spooled.ladder:type_name -> tombola.playlist.v1.Rung
+	8,  // 3: tombola.recording.v1.Tip.channel:type_name -> tombola.v1.RecordedChannel
+	8,  // 4: tombola.recording.v1.Withdrawals.channel:type_name -> tombola.v1.RecordedChannel
+	3,  // 5: tombola.recording.v1.Withdrawals.withdrawals:type_name -> tombola.recording.v1.Withdrawal
+	11, // 6: tombola.recording.v1.Withdrawal.cursor:type_name -> tombola.v1.Cursor
+	8,  // 7: tombola.recording.v1.GetTipRequest.channel:type_name -> tombola.v1.RecordedChannel
+	8,  // 8: tombola.recording.v1.GetPageRequest.channel:type_name -> tombola.v1.RecordedChannel
+	8,  // 9: tombola.recording.v1.GetSegmentRequest.channel:type_name -> tombola.v1.RecordedChannel
+	11, // 10: tombola.recording.v1.GetSegmentRequest.from:type_name -> tombola.v1.Cursor
+	11, // 11: tombola.recording.v1.GetSegmentRequest.until:type_name -> tombola.v1.Cursor
+	4,  // 12: tombola.recording.v1.CopyService.GetTip:input_type -> tombola.recording.v1.GetTipRequest
+	5,  // 13: tombola.recording.v1.CopyService.GetPage:input_type -> tombola.recording.v1.GetPageRequest
+	6,  // 14: tombola.recording.v1.CopyService.GetSegment:input_type -> tombola.recording.v1.GetSegmentRequest
+	7,  // 15: tombola.recording.v1.CopyService.GetTip:output_type -> tombola.recording.v1.Copy
+	7,  // 16: tombola.recording.v1.CopyService.GetPage:output_type -> tombola.recording.v1.Copy
+	7,  // 17: tombola.recording.v1.CopyService.GetSegment:output_type -> tombola.recording.v1.Copy
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tombola_recording_v1_spool_proto_init() }
@@ -530,7 +666,7 @@ func file_tombola_recording_v1_spool_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_recording_v1_spool_proto_rawDesc), len(file_tombola_recording_v1_spool_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

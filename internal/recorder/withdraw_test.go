@@ -1,0 +1,75 @@
+package recorder_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// withdraw finds the top rendition wrong in the entries of channel "a" with these numbers.
+func (w *world) withdraw(numbers ...uint32) (withdrawn []proof.Withdrawn) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, n := range numbers {
+		c := w.channel("a")
+		c.withdrawals = append(c.withdrawals, &playlistv1.Withdrawal{Position: uint64(n), Hash: c.playlist[n].Renditions[0].Hash[:]})
+		withdrawn = append(withdrawn, proof.Withdrawn{Entry: n, Rendition: "720p"})
+	}
+	return withdrawn
+}
+
+func TestAWithdrawalReachesARecordingWhateverFails(t *testing.T) {
+	inTurn := func(fail func(*node)) func(*world) {
+		return func(w *world) {
+			for _, n := range w.nodes[:2] {
+				fail(n)
+				time.Sleep(30 * time.Second)
+			}
+		}
+	}
+	faults := map[string]func(*world){"both restart": func(w *world) { inTurn((*node).kill)(w); inTurn((*node).start)(w) }}
+	for name, lose := range diskLosses {
+		faults[name] = inTurn(lose)
+	}
+	for name, fail := range faults {
+		for when, outageAfter := range map[string]time.Duration{"stored": 45 * time.Second, "spooled": 5 * time.Second} {
+			t.Run(when+"/"+name, func(t *testing.T) {
+				inWorld(t, 2, func(t *testing.T, w *world) {
+					w.during(30*time.Second, func() {
+						time.Sleep(outageAfter)
+						w.store.set(storeFault{down: true})
+					})
+					want := w.withdraw(13, 14)
+					time.Sleep(3 * time.Minute)
+					fail(w)
+					w.store.set(storeFault{})
+					w.requireWhole("a")
+					require.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+					time.Sleep(3 * time.Minute)
+					require.Empty(t, w.nodes[len(w.nodes)-1].Progress(), "the channel is forgotten")
+				})
+			})
+		}
+	}
+}
+
+func TestAWithdrawalShowsInALiveRecordingWithinTwoSeconds(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		var want []proof.Withdrawn
+		w.during(10*time.Minute, func() {
+			time.Sleep(264*2*time.Second + time.Millisecond)
+			want = w.withdraw(253, 257, 263) // In a full page, in the open one, and not yet stored.
+			for range 10 {
+				time.Sleep(2 * time.Second)
+				owner, _ := w.owner()
+				require.ElementsMatch(t, want, w.readIndex(owner, refOf("a", 1)).Manifest.Withdrawn)
+			}
+		})
+		w.requireWhole("a")
+		require.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+	})
+}
