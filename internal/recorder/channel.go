@@ -161,7 +161,7 @@ func (c *channel) drop(n int) {
 }
 
 func (c *channel) progress() *v1.Progress {
-	p := &v1.Progress{Channel: c.Proto(), Next: c.next.Proto(), Stored: c.stored.Proto()}
+	p := &v1.Progress{Channel: c.Proto(), Next: c.next.Proto(), Stored: c.stored.Proto(), HasWithdrawals: len(c.withdrawals.pending) > 0}
 	if i := slices.IndexFunc(c.queue, func(seg *segment) bool { return seg.place != nowhere }); i >= 0 {
 		p.Held = c.queue[i].cursor().Proto()
 	}

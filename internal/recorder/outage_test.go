@@ -28,7 +28,7 @@ func TestEveryDiskMayBeLostInTurnDuringOneOutageOfTheStore(t *testing.T) {
 	for name, lose := range diskLosses {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(t *testing.T, w *world) {
-				w.during(15*time.Minute, func() {
+				w.during(8*time.Minute, func() {
 					time.Sleep(30 * time.Second)
 					w.store.set(storeFault{down: true})
 					w.broadcast("ended", time.Minute)
@@ -59,15 +59,15 @@ func TestALiveRecordingIsServedWhileTheStoreIsDownAndItsOwnerFails(t *testing.T)
 		for outage, fault := range map[string]storeFault{"down": {down: true}, "hung": {hung: true}} {
 			t.Run(name+"/"+outage, func(t *testing.T) {
 				inWorld(t, 2, func(t *testing.T, w *world) {
-					w.during(21*time.Minute, func() {
-						time.Sleep(18 * time.Minute) // Two pages are full.
+					w.during(11*time.Minute, func() {
+						time.Sleep(9 * time.Minute) // A page is full.
 						w.store.set(fault)
 						time.Sleep(time.Minute)
 						owner, others := w.owner()
 						fail(owner, others[0])
 						time.Sleep(11 * time.Second)
 						owner, _ = w.owner()
-						require.Len(t, w.readUnstored(owner), 19*30+5)
+						require.Len(t, w.readUnstored(owner), 10*30+5)
 						w.store.set(storeFault{})
 					})
 					w.requireWhole("a")

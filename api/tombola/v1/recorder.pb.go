@@ -346,9 +346,11 @@ type Progress struct {
 	// The first segment after that which it has, or can still fetch. Absent if there is none.
 	Held *Cursor `protobuf:"bytes,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Follows the last of those that are on its disk, and so outlast its process.
-	OnDiskUntil   *Cursor `protobuf:"bytes,6,opt,name=on_disk_until,json=onDiskUntil,proto3" json:"on_disk_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OnDiskUntil *Cursor `protobuf:"bytes,6,opt,name=on_disk_until,json=onDiskUntil,proto3" json:"on_disk_until,omitempty"`
+	// It knows of withdrawn video that the store may not know of yet.
+	HasWithdrawals bool `protobuf:"varint,7,opt,name=has_withdrawals,json=hasWithdrawals,proto3" json:"has_withdrawals,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -414,6 +416,13 @@ func (x *Progress) GetOnDiskUntil() *Cursor {
 		return x.OnDiskUntil
 	}
 	return nil
+}
+
+func (x *Progress) GetHasWithdrawals() bool {
+	if x != nil {
+		return x.HasWithdrawals
+	}
+	return false
 }
 
 type FollowRequest struct {
@@ -919,13 +928,14 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
-	"creationId\"\xf5\x01\n" +
+	"creationId\"\x9e\x02\n" +
 	"\bProgress\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12&\n" +
 	"\x04next\x18\x02 \x01(\v2\x12.tombola.v1.CursorR\x04next\x12*\n" +
 	"\x06stored\x18\x03 \x01(\v2\x12.tombola.v1.CursorR\x06stored\x12&\n" +
 	"\x04held\x18\x04 \x01(\v2\x12.tombola.v1.CursorR\x04held\x126\n" +
-	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\"\xe3\x01\n" +
+	"\ron_disk_until\x18\x06 \x01(\v2\x12.tombola.v1.CursorR\vonDiskUntil\x12'\n" +
+	"\x0fhas_withdrawals\x18\a \x01(\bR\x0ehasWithdrawals\"\xe3\x01\n" +
 	"\rFollowRequest\x120\n" +
 	"\brecorder\x18\x01 \x01(\v2\x14.tombola.v1.RecorderR\brecorder\x12!\n" +
 	"\fhas_progress\x18\x02 \x01(\bR\vhasProgress\x120\n" +

@@ -69,15 +69,17 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	return feed, nil
 }
 
-// spooledChannels returns those of a recorder's channels that have segments on any recorder's disk. They may have long been off air.
+// spooledChannels returns those of a recorder's channels of which something waits for the store on any recorder's disk.
+// They may have long been off air.
 func (r *Roster) spooledChannels(recorder string, recorders []*pb.Recorder) map[recording.Channel]bool {
 	channels := map[recording.Channel]bool{}
 	for _, m := range r.members {
-		if m.absent() || m.SpooledBytes == 0 {
+		if m.absent() {
 			continue
 		}
 		for channel, progress := range m.progress {
-			if progress.OnDiskUntil != nil && r.duty(recorder, channel.Name, recorders) != pb.ChannelFeed_DUTY_NONE {
+			waits := progress.OnDiskUntil != nil || progress.HasWithdrawals
+			if waits && r.duty(recorder, channel.Name, recorders) != pb.ChannelFeed_DUTY_NONE {
 				channels[channel] = true
 			}
 		}
