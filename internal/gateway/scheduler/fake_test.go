@@ -56,11 +56,7 @@ type fakeTask struct {
 	ready, cancelled time.Time
 	// delay is added to its last chunk.
 	delay time.Duration
-	// It will have each part that it was asked for at its time in partsReady.
-	partsReady     []time.Time
-	partsSent      int
-	spoilPart      func(*Output)
-	withholdsParts bool
+	fakeParts
 
 	wrong, malformed, missing, withheld bool
 	// unprovable says that a referee convicts nobody of it, and stamped that its output says that the source is damaged.

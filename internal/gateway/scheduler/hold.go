@@ -20,8 +20,11 @@ const (
 // partTimes has, for each of a channel's last segments, the longest that a worker took from a mark to its part's receipt.
 type partTimes []time.Duration
 
+// add leaves out a time that no hold could cover. A longer one would then only delay viewers.
 func (p *partTimes) add(took time.Duration) {
-	*p = append((*p)[max(len(*p)+1-timedSegments, 0):], took)
+	if took <= longestHold {
+		*p = append((*p)[max(len(*p)+1-timedSegments, 0):], took)
+	}
 }
 
 func (p *partTimes) hold() time.Duration {
@@ -59,7 +62,7 @@ func (s *Scheduler) endHolds(seg *Segment) {
 			}
 		}
 		seg.holdsEnded++
-		s.releaseParts(seg)
+		s.handOverParts(seg)
 	}
 }
 

@@ -46,7 +46,7 @@ func TestAHoldFollowsItsChannelsWorkersButNotOneSlowSegment(t *testing.T) {
 	for _, step := range []struct {
 		segments   int
 		took, want time.Duration
-	}{{1, 400, 200}, {1, 400, 500}, {2, 900, 600}, {timedSegments - 2, 70, 600}, {1, 70, 200}} {
+	}{{1, 400, 200}, {1, 400, 500}, {2, 900, 500}, {2, 550, 600}, {timedSegments - 2, 70, 600}, {1, 70, 200}} {
 		for range step.segments {
 			times.add(step.took * time.Millisecond)
 		}

@@ -11,7 +11,7 @@ import (
 
 // jobParts is what a job knows of its parts.
 type jobParts struct {
-	// partMakers holds every task that has delivered one, whatever has become of the task since.
+	// partMakers holds every task that has delivered one, whatever has become of it since, in the order in which they were started.
 	partMakers []*task
 	// releasedParts holds those that may have been shown. refuted says that a referee has found one of them wrong,
 	// and releasedUnchecked that one was released while the job had no check.
@@ -89,23 +89,37 @@ func (t *task) clearPartIfWithin(verdict *task) {
 }
 
 // passedPart returns a copy of a job's part that needs no more checking, or nil.
+// A part's proof names its worker, so of the copies with those bytes it returns the first worker's, and never its checker's.
 func (c *checker) passedPart(j *job, index int) *Output {
+	trusted := slices.IndexFunc(j.partMakers, func(t *task) bool { return t.offersPart(index) && c.trustsPart(t, index) })
+	if trusted < 0 {
+		return nil
+	}
+	passed := j.partMakers[trusted].parts[index]
+	if j.disputed {
+		return passed // It is a referee's, and the job has no secret left.
+	}
+	first := slices.IndexFunc(j.partMakers, func(t *task) bool { return t.offersPart(index) && sameBytes(t.parts[index], passed) })
+	return j.partMakers[first].parts[index]
+}
+
+// madePart returns the copy of a job's part that is likely to be released, or nil. During its hold only the first worker's
+// will do: a checker's would have to be sealed and copied again, and that time would give the check away.
+func (j *job) madePart(index int) *Output {
 	for _, t := range j.partMakers {
-		if t.offersPart(index) && c.trustsPart(t, index) {
+		isFirst := len(j.tasks) > 0 && t == j.tasks[0]
+		if t.offersPart(index) && (isFirst || index < j.seg.holdsEnded) {
 			return t.parts[index]
 		}
 	}
 	return nil
 }
 
-// madePart returns a copy of a job's part that may yet pass, or nil.
-func (j *job) madePart(index int) *Output {
-	for _, t := range j.partMakers {
-		if t.offersPart(index) {
-			return t.parts[index]
-		}
-	}
-	return nil
+func (j *job) addPartMaker(t *task) {
+	j.partMakers = append(j.partMakers, t)
+	slices.SortFunc(j.partMakers, func(a, b *task) int {
+		return slices.Index(j.seg.history, a.attempt) - slices.Index(j.seg.history, b.attempt)
+	})
 }
 
 // offersPart reports whether the task has a well-formed part, and made those that were released too. So two outputs are never spliced.

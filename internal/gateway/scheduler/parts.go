@@ -94,7 +94,7 @@ func (s *Scheduler) PartDelivered(w *Worker, id work.TaskID, out *Output) {
 		return
 	}
 	if t.parts = append(t.parts, out); len(t.parts) == 1 {
-		t.job.partMakers = append(t.job.partMakers, t)
+		t.job.addPartMaker(t)
 	}
 	t.timePart(s.now, int(out.Part.Index))
 	s.checker.comparePart(t.job, out)

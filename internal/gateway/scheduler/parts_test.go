@@ -72,11 +72,24 @@ func (o *outcome) markParts(ms uint32) {
 	}
 }
 
+// fakeParts is a fakeTask's parts.
+type fakeParts struct {
+	// It will have each that it was asked for at its time in partsReady, which is partLag after its chunk.
+	partsReady     []time.Time
+	partLag        time.Duration
+	partsSent      int
+	spoilPart      func(*Output)
+	withholdsParts bool
+}
+
 // askedForParts notes that the chunk which an attempt has just had finishes that many.
 func (f *fakeWorker) askedForParts(attempt work.TaskID, count uint8) {
 	for _, t := range f.running {
 		for t.attempt == attempt && len(t.partsReady) < int(count) {
-			t.partsReady = append(t.partsReady, t.ready)
+			t.partsReady = append(t.partsReady, t.ready.Add(t.partLag))
+		}
+		if t.attempt == attempt && t.ended {
+			t.ready = t.ready.Add(t.partLag)
 		}
 	}
 }

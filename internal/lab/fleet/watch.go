@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -43,8 +44,10 @@ func (a *agent) watches() bool {
 // A watch is what a cheat has seen, as a viewer, of one attempt's parts.
 type watch struct {
 	mu sync.Mutex
-	// folder is the URL of its parts, up to their index. asked and shown count them.
-	folder       string
+	// folder is the URL of its parts, up to their index.
+	folder string
+	own    proof.Key
+	// shown counts those that appeared with its own receipt. Another's would show that the job has a second copy.
 	asked, shown int
 	// slowest is the longest that one took to appear after its mark.
 	slowest time.Duration
@@ -59,7 +62,7 @@ func (l *link) startWatch(assign *work.Assign) {
 		return
 	}
 	h := &assign.Header
-	w := &watch{folder: fmt.Sprintf("%s/hls/%s/%s/%d", a.gatewayNamed(l.gateway).GetUrl(), h.Channel, assign.Tasks[0].Profile.Name, h.Position)}
+	w := &watch{own: a.id.Key(), folder: fmt.Sprintf("%s/hls/%s/%s/%d", a.gatewayNamed(l.gateway).GetUrl(), h.Channel, assign.Tasks[0].Profile.Name, h.Position)}
 	for _, t := range assign.Tasks {
 		name := taskName{l.gateway, t.ID}
 		a.watched.Store(name, w)
@@ -99,10 +102,11 @@ func (w *watch) await(index int, marked time.Time) {
 	}
 	took := time.Since(marked)
 	defer response.Body.Close()
-	_, _ = io.Copy(io.Discard, response.Body) // So that the connection is used again.
+	served, _ := io.ReadAll(response.Body) // Less does not parse.
+	_, chain, err := proof.ParsePart(served)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if response.StatusCode == http.StatusOK {
+	if err == nil && chain.Receipt.Worker == w.own {
 		w.shown, w.slowest = w.shown+1, max(w.slowest, took)
 	}
 }
