@@ -158,12 +158,15 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	}
 	if g.late() && demand > g.floor {
 		g.pace, g.wantedAt = max((1-leastCut)*demand, g.floor), now
-	} else if max(usual, r.Delay) < g.calm {
+		return
+	}
+	if max(usual, r.Delay) < g.calm {
 		g.proven, g.cutDelay = slices.Min(g.demands[len(g.demands)/2:]), 0
 		g.raise(now, one)
 		g.noteKnownGood(now)
-		g.restoreKnownGood(one)
+		g.restoreKnownGood(now)
 	}
+	g.pace = max(g.pace, g.restoredPace(now))
 }
 
 // raise lifts the limit of a resource that is calm.
@@ -205,7 +208,7 @@ func (g *gauge) cut(now time.Time, from, to float64) {
 	if g.cutDelay == 0 {
 		g.hold = min(max(2*g.hold, firstHold), longestHold)
 	}
-	if g.good.restored {
+	if !g.good.restoredAt.IsZero() {
 		g.good = knownGood{}
 	}
 	g.limit, g.ceiling, g.cutAt, g.cutDelay = to, from, now, g.Delay

@@ -10,9 +10,9 @@ import (
 func TestAnEstimateThatMissesAShortageIsBelievedOnlyOnce(t *testing.T) {
 	g := gauge{Reading: Reading{Estimate: 200}, good: knownGood{demand: 170, estimate: 200}}
 	g.cut(time.Now(), 170, 100)
-	g.restoreKnownGood(1)
+	g.restoreKnownGood(time.Now())
 	require.Greater(t, g.limit, 170.0)
 	g.cut(time.Now(), 170, 100)
-	g.restoreKnownGood(1)
+	g.restoreKnownGood(time.Now())
 	require.InDelta(t, 100, g.limit, 0)
 }

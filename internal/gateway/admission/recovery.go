@@ -11,8 +11,8 @@ import (
 // A knownGood is a demand that was carried calmly, and the resource's estimate meanwhile.
 type knownGood struct {
 	demand, estimate float64
-	// restored says that the limit has been put back to it. A further cut then proves it wrong.
-	restored bool
+	// restoredAt is when the limit was put back to it, or zero. A further cut then proves it wrong.
+	restoredAt time.Time
 }
 
 // noteKnownGood follows a calm reading. While channels are kept out, a smaller demand does not replace a larger.
@@ -25,12 +25,17 @@ func (g *gauge) noteKnownGood(now time.Time) {
 }
 
 // restoreKnownGood follows a calm reading too.
-func (g *gauge) restoreKnownGood(one float64) {
-	if g.good.estimate <= 0 || over*g.Estimate < g.good.estimate {
-		return
+func (g *gauge) restoreKnownGood(now time.Time) {
+	asLargeAgain := g.good.estimate > 0 && over*g.Estimate >= g.good.estimate
+	if asLargeAgain && g.good.restoredAt.IsZero() && over*min(g.limit, g.pace) < g.good.demand {
+		g.limit, g.good.restoredAt = max(g.limit, over*g.good.demand), now // Channels do not all come back to the gateways that they left.
 	}
-	if over*g.limit < g.good.demand {
-		g.limit, g.good.restored = over*g.good.demand, true // Channels do not all come back to the gateways that they left.
+}
+
+// restoredPace lets the refused channels in for as long as it takes each to ask once, though their return causes some delay.
+func (g *gauge) restoredPace(now time.Time) float64 {
+	if now.Sub(g.good.restoredAt) > takesEffect {
+		return 0
 	}
-	g.pace = max(g.pace, g.good.demand+one/2) // Rounding must not keep the last one out.
+	return over * g.good.demand
 }
