@@ -137,6 +137,8 @@ func TestDevPlaysWithoutFFmpegAndOutlivesAGateway(t *testing.T) {
 	status, _ := httpGet(t, d.Nodes[3].HTTP+"/watch/demo")
 	require.Equal(t, http.StatusOK, status)
 
+	awaitPlaylist(t, d.playlist(1), "720p.ll", "parts", func(m *m3u8.Media) bool { return len(m.Parts) > 0 })
+	require.Contains(t, d.output(), beside(d.playlist(0), "index.ll.m3u8"))
 	before := awaitPlaylist(t, d.playlist(1), "720p", "the playlist", func(*m3u8.Media) bool { return true })
 	require.NoError(t, syscall.Kill(d.Nodes[3].PID, syscall.SIGKILL))
 	after := awaitPlaylist(t, d.playlist(1), "720p", "three more segments", func(m *m3u8.Media) bool {

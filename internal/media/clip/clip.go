@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 //go:generate ./make-clip.sh
@@ -55,18 +56,21 @@ func Segment(n uint64) []byte {
 	return mpegts.Write(mpegts.H264, video, audio)
 }
 
-// Play writes the loop in real time, until ctx ends or a write fails.
+// Play writes the loop frame by frame, as an encoder does, until ctx ends or a write fails.
 func Play(ctx context.Context, w io.Writer) error {
-	ticker := time.NewTicker(SegmentMs * time.Millisecond)
-	defer ticker.Stop()
-	for n := uint64(0); ; n++ {
-		if _, err := w.Write(Segment(n)); err != nil {
-			return err
-		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return nil
+	start := time.Now()
+	for n := 0; ; n++ {
+		rest := Segment(uint64(n))
+		for frame := 0; len(rest) > 0; frame++ {
+			due := time.Duration(n*SegmentMs+frame*SegmentMs/SegmentFrames) * time.Millisecond
+			if !pace.Sleep(ctx, time.Until(start.Add(due))) {
+				return nil
+			}
+			end, _ := mpegts.EndOfFrames(rest, true, 1) // After the last picture, it takes all the sound that is left.
+			if _, err := w.Write(rest[:end]); err != nil {
+				return err
+			}
+			rest = rest[end:]
 		}
 	}
 }

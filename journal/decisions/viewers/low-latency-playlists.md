@@ -14,3 +14,21 @@
 | A channel that turns public in mid-segment | A reload waits for the whole segment | Answering at each hidden part: the playlist would not advance, and players would spin |
 
 `tombola verify` checks every listed part, and that a segment's parts add up to it. It skips the sum where parts end in gaps, since a corrected segment differs from what was shown.
+
+## Behind nginx
+
+Each part leaves a gateway once, in public and in private. But a request that waits for another's answer looks for it only every 500 ms, which nginx 1.22 cannot be told to change.
+The table has the ms from the first viewer's having a part to each other's. 100 viewers followed blocking reloads for 25 s, in one run each, on two cores that they shared with the network.
+
+| | Median | p90 | p99 | nginx's open files | CPU s of nginx, and of three gateways |
+|---|---|---|---|---|---|
+| 10 more, straight from gateways | 2 | 6 | 10 | | |
+| **As shipped** | 239 | 450 | 500 | 112 | 1.3, 2.0 |
+| Reloads bypass the cache | 50 | 507 | 530 | 211 | 1.0, 2.8 |
+| A reload waits 100 ms, and then asks nginx itself again, up to four times | 71 | 333 | 510 | 912 | 2.0, 2.1 |
+
+The guess was that either would remove the wait. But viewers who wake together then ask for the part together, and wait 500 ms for that instead. A player's buffer must cover the tail, which did not move, so the plain configuration stays, and the manual gives the figure.
+
+## The demo
+
+With the setting on, the demo without ffmpeg had no parts, and its test passed. Its source wrote each segment at once, as the channel's health said. It now writes frame by frame, and the test waits for a part.
