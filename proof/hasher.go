@@ -2,6 +2,7 @@ package proof
 
 import (
 	"slices"
+	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -36,4 +37,17 @@ func (h *Hasher) Sum(data []byte) (sum Hash) {
 	}
 	h.state.Sum(sum[:0])
 	return sum
+}
+
+// A state takes 18 KB, which is a third of a usual part.
+var hashStates = sync.Pool{New: func() any { return blake3.New(len(Hash{}), nil) }}
+
+func sumOnce(data []byte) Hash {
+	var h Hasher
+	if len(data) > serialBytes {
+		h.state = hashStates.Get().(*blake3.Hasher)
+		defer hashStates.Put(h.state)
+		h.state.Reset()
+	}
+	return h.Sum(data)
 }

@@ -18,7 +18,7 @@ type Key [ed25519.PublicKeySize]byte
 type Hash [32]byte
 
 // Sum hashes data.
-func Sum(data []byte) Hash { return new(Hasher).Sum(data) }
+func Sum(data []byte) Hash { return sumOnce(data) }
 
 // Fields implements canon.Value.
 func (k *Key) Fields(c *canon.Codec) { c.Fixed(k[:]) }

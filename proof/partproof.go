@@ -45,17 +45,22 @@ const (
 	lengthBytes               = 2
 )
 
+var mostPadding = bytes.Repeat([]byte{0xff}, payloadBytes)
+
 func packetsFor(proofBytes int) int {
 	return (proofBytes + lengthBytes + payloadBytes - 1) / payloadBytes
 }
 
 // Packets returns what follows the part's media when it is served.
 func (p *PartProof) Packets() []byte {
-	encoded := canon.Marshal(p)
-	count := packetsFor(len(encoded))
-	payload := append(bytes.Repeat([]byte{0xff}, count*payloadBytes-len(encoded)-lengthBytes), encoded...)
+	buffer := messages.Get().(*[]byte)
+	defer messages.Put(buffer)
+	*buffer = canon.Append(append((*buffer)[:0], mostPadding...), p)
+	length := len(*buffer) - len(mostPadding)
+	*buffer = binary.BigEndian.AppendUint16(*buffer, uint16(length))
+	count := packetsFor(length)
 	packets := make([]byte, 0, count*packetBytes)
-	for piece := range slices.Chunk(binary.BigEndian.AppendUint16(payload, uint16(len(encoded))), payloadBytes) {
+	for piece := range slices.Chunk((*buffer)[len(*buffer)-count*payloadBytes:], payloadBytes) {
 		packets = append(append(packets, nullHeader...), piece...)
 	}
 	return packets

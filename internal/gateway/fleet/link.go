@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -74,6 +75,7 @@ type task struct {
 	// inParts says that it owes a receipt for each part, of which the reader has had partsRead.
 	inParts   bool
 	partsRead int
+	cutter    validate.PartCutter
 }
 
 func (f *Fleet) newLink(conn *transport.Conn, engine string, process work.Process) *link {

@@ -43,13 +43,12 @@ func (l *link) receivePart(t *task, m *work.PartReceipt) error {
 // checkPart cuts a part out of the task's output so far, and gives out its Data and Shape.
 func (t *task) checkPart(out *scheduler.Output) (err error) {
 	output := t.gather()
-	end, _ := out.Part.End(t.profile, output) // The check finds any frames that are missing.
-	media := out.Part.Media(t.profile, output)
+	media := t.cutter.Cut(&out.Part.Part, t.profile, output)
+	out.Shape, err = t.cutter.Check(&out.Part.Part, t.profile, output)
 	if proof.Sum(media) != out.Receipt.Output {
 		return errors.New("the bytes that came are not the ones that the receipt names")
 	}
 	out.Data = media
-	out.Shape, err = out.Part.Check(t.profile, output[:end])
 	return err
 }
 

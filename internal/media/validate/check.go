@@ -20,15 +20,15 @@ func (e *Expectation) MaxBytes(profile proof.Profile) int {
 // timestamps. Every byte outside the video frames must be what an engine writes, the source's audio included.
 // It cannot tell whether the pictures are right.
 func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error) {
-	return e.check(profile, output, e.pictures(profile), &e.Info.Audio)
+	return e.check(new(mpegts.Scanner), profile, output, e.pictures(profile), &e.Info.Audio)
 }
 
-// check requires that the output has just these pictures and this audio.
-func (e *Expectation) check(profile proof.Profile, output []byte, pictures []mpegts.AccessUnit, audio *mpegts.Track) (Shape, error) {
+// check requires that the output has just these pictures and this audio. The scanner may have read a start of it.
+func (e *Expectation) check(scanner *mpegts.Scanner, profile proof.Profile, output []byte, pictures []mpegts.AccessUnit, audio *mpegts.Track) (Shape, error) {
 	if limit := e.MaxBytes(profile); len(output) > limit {
 		return Shape{}, fmt.Errorf("the output has %d bytes; the limit is %d", len(output), limit)
 	}
-	got, err := mpegts.Scan(output)
+	got, err := scanner.Extend(output)
 	if err != nil {
 		return Shape{}, fmt.Errorf("the output is malformed: %w", err)
 	}

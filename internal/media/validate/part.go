@@ -45,27 +45,33 @@ func PartMedia(output []byte, start int) []byte {
 
 // Check is an Expectation's Check for a rendition up to the part's End.
 func (p *Part) Check(profile proof.Profile, output []byte) (Shape, error) {
+	return p.check(new(mpegts.Scanner), profile, output)
+}
+
+func (p *Part) check(scanner *mpegts.Scanner, profile proof.Profile, output []byte) (Shape, error) {
 	e := p.Expect
 	if p.Last {
-		return e.Check(profile, output)
+		return e.check(scanner, profile, output, e.pictures(profile), &e.Info.Audio)
 	}
-	pictures, audio := e.pictures(profile), e.Info.Audio
-	if len(pictures) > 0 {
-		pictures = pictures[:e.timeline(profile).through(int(p.Index))]
+	var pictures []mpegts.AccessUnit
+	frames, audio := e.timeline(profile), e.Info.Audio
+	if len(e.Times) > 0 {
+		pictures = frames.units[:frames.through(int(p.Index))]
 	}
-	audio.Units = audio.Units[:e.audioThrough(profile, int(p.Index))]
-	return e.check(profile, output, pictures, &audio)
+	audio.Units = audio.Units[:e.audioThrough(frames, int(p.Index))]
+	return e.check(scanner, profile, output, pictures, &audio)
 }
 
 // Audio returns the part's media in the audio rendition, which has the audio frames that it has in this rendition.
 // The source must have audio.
 func (p *Part) Audio(profile proof.Profile) []byte {
 	e, first, end := p.Expect, 0, len(p.Expect.Info.Audio.Units)
+	frames := e.timeline(profile)
 	if p.Index > 0 {
-		first = e.audioThrough(profile, int(p.Index)-1)
+		first = e.audioThrough(frames, int(p.Index)-1)
 	}
 	if !p.Last {
-		end = e.audioThrough(profile, int(p.Index))
+		end = e.audioThrough(frames, int(p.Index))
 	}
 	// The frames before it are written too, since packets are numbered.
 	w, start := mpegts.NewWriter(0, mpegts.AAC, "", 0), 0
@@ -78,10 +84,46 @@ func (p *Part) Audio(profile proof.Profile) []byte {
 }
 
 // audioThrough counts the audio frames of a part that is not the last, with those of the parts before it.
-func (e *Expectation) audioThrough(profile proof.Profile, index int) int {
-	frames := e.timeline(profile)
+func (e *Expectation) audioThrough(frames timeline, index int) int {
 	if len(e.Times) == 0 {
 		return frames.through(index)
 	}
 	return e.audioBefore(frames.units[frames.through(index)-1])
+}
+
+// A PartCutter is End, Media and Check for each of one rendition's parts in turn. It finds and scans only the bytes that are new.
+// The zero value is ready.
+type PartCutter struct {
+	scanner mpegts.Scanner
+	// The last part ended after so many frames, at this offset.
+	frames, end int
+}
+
+// Cut returns the next part's Media, given the rendition so far.
+func (c *PartCutter) Cut(p *Part, profile proof.Profile, output []byte) []byte {
+	frames, video, before := p.Expect.timeline(profile), len(p.Expect.Times) > 0, 0
+	if p.Index > 0 {
+		before = frames.through(int(p.Index) - 1)
+	}
+	if before != c.frames { // The source's later bytes have moved the last part's end.
+		*c = PartCutter{}
+		c.end, _ = mpegts.EndOfFrames(output, video, before)
+	}
+	start := c.end
+	if c.frames = frames.through(int(p.Index)); p.Last {
+		c.end = len(output)
+	} else if c.frames > before {
+		length, _ := mpegts.EndOfFrames(output[start:], video, c.frames-before)
+		c.end += length
+	}
+	return PartMedia(output[:c.end], start)
+}
+
+// Check is the part's, for what Cut was last given.
+func (c *PartCutter) Check(p *Part, profile proof.Profile, output []byte) (Shape, error) {
+	shape, err := p.check(&c.scanner, profile, output[:c.end])
+	if err != nil {
+		*c = PartCutter{}
+	}
+	return shape, err
 }

@@ -89,6 +89,14 @@ func TestAPartDependsNeitherOnChunksNorOnHowItsSourceGoesOn(t *testing.T) {
 			require.NotNil(t, parts[0].Mark)
 			replays, err := runAll(t.Context(), c.engine, c.source, partLadder...)
 			require.NoError(t, err)
+			for i, profile := range partLadder {
+				var cutter validate.PartCutter
+				for _, part := range parts {
+					require.Equal(t, proof.Sum(part.Media(profile, replays[i])), proof.Sum(cutter.Cut(part, profile, replays[i])))
+					_, err := cutter.Check(part, profile, replays[i])
+					require.NoError(t, err)
+				}
+			}
 			requireSame := func(part *validate.Part, outputs [][]byte, how string) {
 				for i, profile := range partLadder {
 					end, finished := part.End(profile, outputs[i])
@@ -176,6 +184,10 @@ func TestTheCheckOfAPartRefusesWhatIsNotTheSources(t *testing.T) {
 		end, finished := part.End(profile, output)
 		require.True(t, finished)
 		_, err := part.Check(profile, output[:end])
+		require.ErrorContains(t, err, c.want)
+		var cutter validate.PartCutter
+		cutter.Cut(part, profile, output)
+		_, err = cutter.Check(part, profile, output)
 		require.ErrorContains(t, err, c.want)
 	}
 }
