@@ -77,11 +77,13 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 		for outage, fault := range map[string]storeFault{"in calm": {}, "while the store is down": {down: true}} {
 			t.Run(name+" "+outage, func(t *testing.T) {
 				inWorld(t, 2, func(t *testing.T, w *world) {
-					stop := w.watch("a", 70*time.Millisecond)
+					var stop func() time.Duration
 					w.during(2*time.Minute, func() {
 						time.Sleep(20 * time.Second)
 						w.store.set(fault)
-						time.Sleep(61*time.Second + 230*time.Millisecond)
+						time.Sleep(55 * time.Second)
+						stop = w.watch("a", 70*time.Millisecond)
+						time.Sleep(6*time.Second + 230*time.Millisecond)
 						owner, _ := w.owner()
 						fail(owner)
 					})

@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -97,11 +98,14 @@ func (r *Recorder) storeWithdrawals(c *channel) {
 	err := r.Library.Withdraw(ctx, c.Channel, pending, date)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if c.withdrawing = false; err != nil {
+	c.withdrawing, c.tipRead = false, time.Time{} // The recording may have another pack now.
+	if errors.Is(err, recording.ErrExists) {
+		c.nextRepair = time.Time{}
+	}
+	if err != nil {
 		slog.Debug("a withdrawal has yet to reach the store", "channel", c.Name, "error", err)
 		return
 	}
-	c.tipRead = time.Time{} // The recording may have another pack now.
 	c.withdrawals.pending = slices.DeleteFunc(slices.Clone(c.withdrawals.pending), func(w recording.Withdrawal) bool {
 		return w.Before(stored) && slices.Contains(pending, w)
 	})
