@@ -29,8 +29,9 @@ func peersOver(transport *http.Transport) func(*v1.Recorder) Peer {
 }
 
 // Handler serves copies to other recorders, and passes every other caller on to the library.
-func (r *Recorder) Handler(roleOf func(*http.Request) proof.Role, library http.Handler) http.HandlerFunc {
+func (r *Recorder) Handler(roleOf func(*http.Request) proof.Role) http.HandlerFunc {
 	_, copies := recordingv1connect.NewCopyServiceHandler(r, connect.WithReadMaxBytes(4<<10))
+	library := r.Library.Handler(roleOf)
 	return func(w http.ResponseWriter, request *http.Request) {
 		if roleOf(request) == proof.RoleRecorder {
 			copies.ServeHTTP(w, request)
