@@ -34,9 +34,9 @@ func (d distant) Open(ctx context.Context, ref recording.Ref, blob recording.Blo
 	return d.Store.Open(ctx, ref, blob)
 }
 
-// BenchmarkLongRecording opens one at a recorder that has nothing cached, as a stock player does, and then seeks once.
+// BenchmarkLongRecording opens one at a recorder that has nothing cached, as a stock player does, and then seeks and reloads once.
 func BenchmarkLongRecording(b *testing.B) {
-	for _, hours := range []int{1, 12, 48} {
+	for _, hours := range []int{1, 12, 24, 48} {
 		store := recordingtest.NewStore(b)
 		w := recordingtest.Begin(b, store, news, 1)
 		for range hours * 360 {
@@ -45,7 +45,7 @@ func BenchmarkLongRecording(b *testing.B) {
 		id := w.Write(".").Manifest.ID
 		for _, roundTrip := range []time.Duration{0, 30 * time.Millisecond} {
 			b.Run(fmt.Sprintf("%dh/store=%v", hours, roundTrip), func(b *testing.B) {
-				var opening, seeking time.Duration
+				var opening, seeking, reloading time.Duration
 				before := liveHeap()
 				for b.Loop() {
 					g, began := startGateway(b, recorderOf(store, distant{store, roundTrip})), time.Now()
@@ -55,9 +55,13 @@ func BenchmarkLongRecording(b *testing.B) {
 					opened := time.Now()
 					g.text(200, id+"/"+recordingtest.SegmentFile("720p", rand.IntN(hours*1800)))
 					opening, seeking = opening+opened.Sub(began), seeking+time.Since(opened)
+					sought := time.Now()
+					g.text(200, id+"/720p.m3u8")
+					reloading += time.Since(sought)
 				}
 				b.ReportMetric(opening.Seconds()*1000/float64(b.N), "ms/open")
 				b.ReportMetric(seeking.Seconds()*1000/float64(b.N), "ms/seek")
+				b.ReportMetric(reloading.Seconds()*1000/float64(b.N), "ms/reload")
 				b.ReportMetric((liveHeap()-before)/1e6/float64(b.N), "MB-kept")
 			})
 		}
@@ -67,6 +71,7 @@ func BenchmarkLongRecording(b *testing.B) {
 func liveHeap() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
+	runtime.GC() // Pools outlast one.
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc)
 }

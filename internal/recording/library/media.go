@@ -29,7 +29,7 @@ type pageTextKey struct {
 	withdrawn string
 }
 
-func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form mediaForm) ([][]byte, error) {
+func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form mediaForm) ([]piece, error) {
 	choices := choicesFor(head.Ladder, form.rendition)
 	if len(choices) == 0 {
 		return nil, errNoFile
@@ -39,7 +39,7 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 		return nil, err
 	}
 	firstPage, withdrawn := first/proof.PageEntries, fmt.Sprint(head.Manifest.Withdrawn)
-	texts, err := readAll(ctx, last/proof.PageEntries-firstPage+1, func(ctx context.Context, i int) ([]byte, error) {
+	texts, err := readAll(ctx, last/proof.PageEntries-firstPage+1, func(ctx context.Context, i int) (piece, error) {
 		start := (firstPage + i) * proof.PageEntries
 		key := pageTextKey{form, head.Manifest.Pages[firstPage+i], max(first, start), min(last, start+proof.PageEntries-1), withdrawn}
 		return l.pageText(ctx, head, key, choices)
@@ -49,7 +49,7 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 		kind, end = "VOD", "#EXT-X-ENDLIST\n"
 	}
 	start := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-PLAYLIST-TYPE:%s\n#EXT-X-MEDIA-SEQUENCE:%d\n", kind, first)
-	return slices.Concat([][]byte{start}, texts, [][]byte{[]byte(end)}), err
+	return slices.Concat([]piece{newPiece(start)}, texts, []piece{newPiece([]byte(end))}), err
 }
 
 // choicesFor returns the rendition, and then those that may stand in for it: the lower ones, and then the higher, nearest first.
@@ -92,16 +92,16 @@ func (l *Library) findPlayable(ctx context.Context, head *recording.Head, from, 
 	return 0, errNoFile
 }
 
-func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTextKey, choices []string) ([]byte, error) {
+func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTextKey, choices []string) (piece, error) {
 	if text, ok := l.pageTexts.Get(key); ok {
 		return text, nil
 	}
 	entries, err := l.readPage(ctx, head, key.first/proof.PageEntries)
 	if err != nil {
-		return nil, err
+		return piece{}, err
 	}
 	entries = head.WithoutWithdrawn(key.first/proof.PageEntries, entries)
-	text := renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium)
+	text := newPiece(renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium))
 	if final := len(entries) == proof.PageEntries || head.Manifest.Ready; final {
 		l.pageTexts.Add(key, text)
 	}

@@ -1,8 +1,6 @@
 package library
 
 import (
-	"bytes"
-	"compress/gzip"
 	"context"
 	"slices"
 
@@ -15,26 +13,23 @@ import (
 const sampledPages = 8
 
 func (l *Library) playlist(ctx context.Context, head *recording.Head, name string, forChromium, compress bool) ([]byte, error) {
-	var pieces [][]byte
+	var pieces []piece
 	var err error
 	if name == "index" {
 		pieces, err = l.index(ctx, head, forChromium)
 	} else {
 		pieces, err = l.mediaPlaylist(ctx, head, mediaForm{name, forChromium})
 	}
-	if err != nil || !compress {
-		return slices.Concat(pieces...), err
+	switch {
+	case err != nil:
+		return nil, err
+	case compress:
+		return joinPieces(pieces), nil
 	}
-	var packed bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // The level is valid.
-	for _, piece := range pieces {
-		_, _ = writer.Write(piece) // Close reports any error.
-	}
-	err = writer.Close()
-	return packed.Bytes(), err
+	return gunzip(joinPieces(pieces))
 }
 
-func (l *Library) index(ctx context.Context, head *recording.Head, forChromium bool) ([][]byte, error) {
+func (l *Library) index(ctx context.Context, head *recording.Head, forChromium bool) ([]piece, error) {
 	count := min(len(head.Pages), sampledPages)
 	pages, err := readAll(ctx, count, func(ctx context.Context, i int) ([]recording.Entry, error) {
 		return l.page(ctx, head, i*(len(head.Pages)-1)/max(count-1, 1))
@@ -50,5 +45,5 @@ func (l *Library) index(ctx context.Context, head *recording.Head, forChromium b
 	if text == nil {
 		return nil, errNoFile
 	}
-	return [][]byte{text}, nil
+	return []piece{newPiece(text)}, nil
 }
