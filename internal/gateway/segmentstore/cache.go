@@ -14,8 +14,8 @@ const (
 	// A removed segment must stay for the length of the playlist plus its own (RFC 8216, 6.2.2).
 	// Both holders keep it for another window and this much more, since either may die.
 	lingerMargin = 2500 * time.Millisecond
-	// fetchedGrace covers a viewer who read the playlist just before the segment left it.
-	fetchedGrace = 2 * time.Second
+	// A blob from another gateway is kept for fetchedFor. Viewers ask for a segment as soon as it is listed, and a later one has it fetched again.
+	fetchedFor = 4 * time.Second
 	// blobOverhead is what the bookkeeping costs for a blob, so that tiny blobs are bounded too.
 	blobOverhead = 192
 )

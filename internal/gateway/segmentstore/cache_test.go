@@ -20,7 +20,7 @@ func has(c *cache, b Blob) bool { return c.find("news", b.Hash, "") != nil }
 
 // fetched adds a blob as a fetch does, with a viewer.
 func fetched(c *cache, b Blob, cut func()) (done func()) {
-	return c.lend(&segment{channel: "news", blobs: []Blob{b}, lingerUntil: playlist.Time(12_000).Add(fetchedGrace)}, cut)
+	return c.lend(&segment{channel: "news", blobs: []Blob{b}, lingerUntil: playlist.Time(10_000).Add(fetchedFor)}, cut)
 }
 
 func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {

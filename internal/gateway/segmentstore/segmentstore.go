@@ -151,15 +151,14 @@ func (s *Store) holdTwice(ctx context.Context, seg *segment) (holders [2]string,
 // LendEntry returns the pieces of one of an entry's blobs, which the caller must not change. They count as in use until done is called.
 // If their memory is needed before then, the store calls cut, which must end that use and must not block.
 func (s *Store) LendEntry(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error) {
-	return s.lend(ctx, channel, hash, entry.Holders, entry.Until, cut)
+	return s.lend(ctx, channel, hash, entry.Holders, cut)
 }
 
-// lend keeps a blob that it had to fetch for a little longer than until.
-func (s *Store) lend(ctx context.Context, channel string, hash proof.Hash, holders [2]string, until playlist.Time, cut func()) ([][]byte, func(), error) {
+func (s *Store) lend(ctx context.Context, channel string, hash proof.Hash, holders [2]string, cut func()) ([][]byte, func(), error) {
 	seg := s.cache.find(channel, hash, "")
 	if seg == nil {
 		select {
-		case r := <-s.fetches.DoChan(channel+string(hash[:]), func() (any, error) { return s.fetchSegment(channel, hash, holders, until) }):
+		case r := <-s.fetches.DoChan(channel+string(hash[:]), func() (any, error) { return s.fetchSegment(channel, hash, holders) }):
 			if r.Err != nil {
 				return nil, nil, r.Err
 			}
@@ -172,7 +171,7 @@ func (s *Store) lend(ctx context.Context, channel string, hash proof.Hash, holde
 }
 
 // fetchSegment has a context of its own, so that one viewer who hangs up does not fail the others who wait for the same bytes.
-func (s *Store) fetchSegment(channel string, hash proof.Hash, holders [2]string, until playlist.Time) (*segment, error) {
+func (s *Store) fetchSegment(channel string, hash proof.Hash, holders [2]string) (*segment, error) {
 	if seg := s.cache.find(channel, hash, ""); seg != nil {
 		return seg, nil
 	}
@@ -180,7 +179,7 @@ func (s *Store) fetchSegment(channel string, hash proof.Hash, holders [2]string,
 	if err != nil {
 		return nil, err
 	}
-	seg := &segment{channel: channel, blobs: []Blob{{Hash: hash, Data: data}}, lingerUntil: until.Add(fetchedGrace)}
+	seg := &segment{channel: channel, blobs: []Blob{{Hash: hash, Data: data}}, lingerUntil: s.cfg.Clock(channel).Add(fetchedFor)}
 	s.cache.lend(seg, func() {})()
 	return seg, nil
 }
