@@ -122,8 +122,8 @@ func (h *Handler) servePlaylist(r *viewers.Request, channel, name string) error 
 }
 
 func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form form) error {
-	p, err := h.readThroughOutage(r.Context(), channel)
-	if err == nil && p.seenBy(r).multivariant[form]() == nil && !p.view.Ended {
+	p, err := h.currentFor(r, channel)
+	if err == nil && p.seenBy(r).multivariant(form) == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
 		p, err = h.read(r.Context(), channel, segmentAt(p.view.Next()))
 	}
@@ -134,7 +134,7 @@ func (h *Handler) serveMultivariant(r *viewers.Request, channel string, form for
 		p = h.awaitMore(r.Context(), channel, p) // Its first request for a rendition then brings the third.
 	}
 	p = p.seenBy(r)
-	text := p.multivariant[form]()
+	text := p.multivariant(form)
 	if text == nil {
 		return errOffAir
 	}
@@ -149,7 +149,7 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	var p *page
 	if wait != nil {
 		p, err = h.readBlocking(r.Context(), channel, rendition, *wait)
-	} else if p, err = h.readThroughOutage(r.Context(), channel); err == nil && form == chromium {
+	} else if p, err = h.currentFor(r, channel); err == nil && form == chromium {
 		p = h.awaitMore(r.Context(), channel, p)
 	}
 	if err != nil {
@@ -166,7 +166,7 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 		kind = chromiumPlaylist
 	}
 	p = p.seenBy(r)
-	return r.Send(p.answer(kind, p.media[form][rung]()))
+	return r.Send(p.answer(kind, p.media(form, rung)))
 }
 
 // readBlocking returns a current page that answers a blocking reload, or that has no such rendition.

@@ -3,6 +3,7 @@ package hls
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -16,13 +17,25 @@ var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
 
 // Current returns a channel's view as of some moment after the call, or nil if it has never broadcast.
 func (h *Handler) Current(ctx context.Context, channel string) (*playlist.View, error) {
+	began := time.Now()
 	p, err := h.readThroughOutage(ctx, channel)
 	if errors.Is(err, errOffAir) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
+	p.provenAfter.Store(&began)
 	return p.view, nil
+}
+
+// currentFor returns the channel's page as of some moment after the request came. The check of a token has just read one.
+func (h *Handler) currentFor(r *viewers.Request, channel string) (*page, error) {
+	if p := h.pages.last(channel); p != nil {
+		if after := p.provenAfter.Load(); after != nil && after.After(r.Arrived) {
+			return p, nil
+		}
+	}
+	return h.readThroughOutage(r.Context(), channel)
 }
 
 // readThroughOutage returns the channel's current page, however long no gateway can get it. ffmpeg, and the players

@@ -23,21 +23,35 @@ type page struct {
 	since time.Time
 	// readAt is the group's clock when the view was last read.
 	readAt atomic.Uint64
+	// provenAfter is when a call of Current began that returned the view, or nil.
+	provenAfter atomic.Pointer[time.Time]
 	// public is the page for a viewer without a token. It is nil while the channel is private.
-	public       *page
-	multivariant [forms]func() []byte
-	media        [forms][]func() []byte
+	public *page
+	// texts has those of the multivariant playlist, and then those of each rung.
+	texts [][forms]lazyText
+}
+
+type lazyText struct {
+	once sync.Once
+	text []byte
+}
+
+func (l *lazyText) get(render func() []byte) []byte {
+	l.once.Do(func() { l.text = render() })
+	return l.text
+}
+
+func (p *page) multivariant(form form) []byte {
+	return p.texts[0][form].get(func() []byte { return renderMultivariant(p.view, form) })
+}
+
+func (p *page) media(form form, rung int) []byte {
+	return p.texts[1+rung][form].get(func() []byte { return renderMedia(p.view, p.view.Ladder[rung], form) })
 }
 
 func newPage(read *playlist.View) *page {
 	view := read.Own()
-	p := &page{read: read, view: view, since: time.Now()}
-	for form := range forms {
-		p.multivariant[form] = sync.OnceValue(func() []byte { return renderMultivariant(view, form) })
-		for i := range view.Ladder {
-			p.media[form] = append(p.media[form], sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i], form) }))
-		}
-	}
+	p := &page{read: read, view: view, since: time.Now(), texts: make([][forms]lazyText, 1+len(view.Ladder))}
 	switch public := view.Public(); {
 	case view.Access.Private:
 	case public == view:

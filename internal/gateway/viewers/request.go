@@ -24,6 +24,7 @@ type Request struct {
 	*http.Request
 	Name, File string
 	Subject    Subject
+	Arrived    time.Time
 
 	router  *Router
 	w       http.ResponseWriter

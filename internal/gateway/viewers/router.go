@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 )
 
 // TokenPrefix begins the path of a request with a playback token: /t/TOKEN/hls/news/index.m3u8.
@@ -53,7 +54,7 @@ func (router *Router) Mount(mux *http.ServeMux) {
 }
 
 func (router *Router) ServeHTTP(w http.ResponseWriter, httpRequest *http.Request) {
-	r := &Request{Request: httpRequest, router: router, w: w}
+	r := &Request{Request: httpRequest, Arrived: time.Now(), router: router, w: w}
 	if r.ProtoMajor == 2 {
 		_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
 	}
