@@ -106,10 +106,14 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // write waits for room only if asked to. It looks at the clock before each system call. A deadline
 // would not do: that waits for a timer, which a process that wakes from a pause may fire after the write.
-func (w wire) write(p []byte, wait bool, expiry time.Time) (written int, err error) {
+func (w wire) write(p []byte, wait bool, expiry time.Time) (int, error) {
 	if w.raw == nil || wait && expiry.IsZero() {
 		return w.Write(p)
 	}
+	return w.writeRaw(p, wait, expiry)
+}
+
+func (w wire) writeRaw(p []byte, wait bool, expiry time.Time) (written int, err error) {
 	closed := w.raw.Write(func(fd uintptr) bool {
 		for written < len(p) && err == nil {
 			if !expiry.IsZero() && !time.Now().Before(expiry) {

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sync"
 )
 
 // ErrMalformed reports bytes that are not the encoding of the value asked for.
@@ -27,21 +28,28 @@ type Codec struct {
 	failed   bool
 }
 
-// Append adds the encoding of v to buf.
-func Append(buf []byte, v Value) []byte {
-	c := Codec{buf: buf}
-	v.Fields(&c)
-	return c.buf
+// codecs spares each message an allocation, since a Codec that is passed to an interface cannot be on the stack.
+var codecs = sync.Pool{New: func() any { return new(Codec) }}
+
+// run shows v's fields to a copy of a codec, and returns that copy.
+func run(start Codec, v Value) (end Codec) {
+	c := codecs.Get().(*Codec)
+	*c = start
+	v.Fields(c)
+	end, *c = *c, Codec{}
+	codecs.Put(c)
+	return end
 }
+
+// Append adds the encoding of v to buf.
+func Append(buf []byte, v Value) []byte { return run(Codec{buf: buf}, v).buf }
 
 // Marshal returns the encoding of v.
 func Marshal(v Value) []byte { return Append(make([]byte, 0, 256), v) }
 
 // Unmarshal fills v from data, all of which must be used. v keeps no reference to data.
 func Unmarshal(data []byte, v Value) error {
-	c := Codec{buf: data, decoding: true}
-	v.Fields(&c)
-	if c.failed || len(c.buf) != 0 {
+	if c := run(Codec{buf: data, decoding: true}, v); c.failed || len(c.buf) != 0 {
 		return ErrMalformed
 	}
 	return nil
@@ -49,8 +57,7 @@ func Unmarshal(data []byte, v Value) error {
 
 // UnmarshalPrefix is Unmarshal for a message that may end with fields which v does not know. It is never for a signed statement.
 func UnmarshalPrefix(data []byte, v Value) error {
-	c := Codec{buf: data, decoding: true}
-	if v.Fields(&c); c.failed {
+	if run(Codec{buf: data, decoding: true}, v).failed {
 		return ErrMalformed
 	}
 	return nil

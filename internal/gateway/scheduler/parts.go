@@ -64,6 +64,9 @@ func (a *attempt) partsInAll() uint8 {
 // partDue returns when the oldest part that the attempt owes is overdue. It reports false if it owes none.
 // Only a receipt delivers a part, whatever the worker says of its progress.
 func (a *attempt) partDue() (due time.Time, owes bool) {
+	if !a.inParts {
+		return due, false
+	}
 	index := len(a.partChunks)
 	for _, t := range a.tasks {
 		index = min(index, len(t.parts))

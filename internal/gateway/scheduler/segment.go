@@ -284,6 +284,7 @@ func (seg *Segment) age(now time.Time) time.Duration {
 
 func (s *Scheduler) finish(seg *Segment) {
 	seg.stage = done
+	seg.Outputs, seg.Tickets = slices.Grow(seg.Outputs, len(seg.jobs)), slices.Grow(seg.Tickets, len(seg.jobs))
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output
