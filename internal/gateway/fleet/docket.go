@@ -26,13 +26,18 @@ func (f *Fleet) keepDocket(ctx context.Context) {
 			slog.Warn("the gateway stopped before it had drained", "error", err)
 		}
 	})
-	f.docket.Run(filing, func(view *docket.View) { f.post(func() { f.scheduler.Suspect(view.Accused) }) })
+	f.docket.Run(filing, func(view *docket.View) {
+		f.post(func() {
+			f.scheduler.Suspect(view.Accused)
+			f.filedReruns.reportWrong(view.Failed)
+		})
+	})
 }
 
 // disputes implements scheduler.Docket.
 type disputes struct {
-	docket *docket.Docket
-	seg    *Segment
+	*Fleet
+	seg *Segment
 }
 
 func (d disputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.Profile) {
@@ -40,6 +45,7 @@ func (d disputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.
 }
 
 func (d disputes) Doubt(out *scheduler.Output, beside []proof.Profile) {
+	d.filedReruns.add(d.seg, out.Receipt.Output)
 	d.docket.Doubt(&out.Receipt, beside, d.evidence(out))
 }
 

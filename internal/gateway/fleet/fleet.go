@@ -78,7 +78,8 @@ type Fleet struct {
 	// lapsedAt is when the view of bans last went stale, for the tasks that had been started under it.
 	lapsedAt time.Time
 	// Each review is tried at every turn, until it reports that it is over.
-	reviews []func() bool
+	reviews     []func() bool
+	filedReruns filedReruns
 }
 
 // A Load is the state of the workers, and of the queue for them, at the last tick.

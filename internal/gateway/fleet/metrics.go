@@ -32,6 +32,7 @@ func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	count("shed_total", "Jobs dropped because no worker had room in time.", counts.Shed)
 	count("trimmed_total", "Renditions cut from their ladders because workers, the link or memory were short.", counts.Trimmed)
 	count("found_wrong_total", "Outputs that a referee found wrong.", counts.FoundWrong)
+	count("part_reruns_total", "Outputs that were given to a referee because their parts could have shown the sample.", counts.PartReruns)
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
 	emit(prometheus.GaugeValue, "open_disputes", "Outputs that failed a check at any gateway, and await a referee.", nil, uint64(len(f.docket.View().Open)))

@@ -58,7 +58,8 @@ func (p *Pipeline) followParts(ctx context.Context, t *transcoding) (finishParts
 	events, done := make(chan partEvent, 2*proof.MaxParts), make(chan struct{})
 	t.OnPart = func(outputs []*scheduler.Output) { events <- partEvent{outputs, false} }
 	t.OnRelease = func(outputs []*scheduler.Output) { events <- partEvent{outputs, true} }
-	t.OnWrong = func(hashes ...proof.Hash) { p.withdraw(t.Header, hashes) }
+	header := *t.Header // OnWrong may be kept for long, so it must not hold the segment's media.
+	t.OnWrong = func(hashes ...proof.Hash) { p.withdraw(&header, hashes) }
 	wanted, stop := context.WithCancel(ctx)
 	go func() {
 		defer close(done)
