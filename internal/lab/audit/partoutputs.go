@@ -21,15 +21,26 @@ func (s *slot) partSlot(index int) *slot {
 	}
 	for _, whole := range s.attempts {
 		r := *whole
-		if r.reply = nil; index < len(r.parts) {
-			r.reply = &record.Reply{TaskKey: r.TaskKey, At: r.parts[index].At, Quality: record.Right, Output: r.parts[index].Output}
-		}
+		r.reply = s.partReply(whole, index)
 		// One that was declined before its first part was never a check.
 		if len(r.parts) > 0 || whole.reply == nil || whole.reply.Quality != record.Declined {
 			part.attempts = append(part.attempts, &r)
 		}
 	}
 	return part
+}
+
+// partReply returns an attempt's word on a part, or nil. A referee that hears a dispute signs only a whole output, and so all of that one's parts.
+func (s *slot) partReply(r *attempt, index int) *record.Reply {
+	if index < len(r.parts) {
+		return &record.Reply{At: r.parts[index].At, Quality: record.Right, Output: r.parts[index].Output}
+	}
+	for _, same := range s.attempts {
+		if r.delivered() && same.gave(r.reply.Output) && index < len(same.parts) {
+			return &record.Reply{At: r.reply.At, Quality: record.Right, Output: same.parts[index].Output}
+		}
+	}
+	return nil
 }
 
 func (c *channel) checkParts(s *slot) {
