@@ -68,3 +68,16 @@ func TestAChangeOfSampleRateIsRefusedByName(t *testing.T) {
 	_, err := join(t, segment(t, "160x90", ""), segment(t, "160x90", "-ar 44100"))
 	require.ErrorContains(t, err, "sample rate")
 }
+
+func TestATrackThatBeginsMidwayKeepsItsFramesAndItsTime(t *testing.T) {
+	for track, without := range map[string]string{"a": "-an", "v": "-vn"} {
+		both := segment(t, "160x90", "")
+		joined, err := join(t, segment(t, "160x90", without), both)
+		require.NoError(t, err)
+		require.Len(t, frames(t, track, joined), len(frames(t, track, both)), track)
+		text, err := exec.Command("ffprobe", "-v", "error", "-select_streams", track, "-show_entries", "stream=start_time", "-of", "csv=p=0", joined).Output()
+		require.NoError(t, err)
+		start, _ := strconv.ParseFloat(strings.Trim(string(text), ",\n"), 64)
+		require.InDelta(t, 1, start, 0.15, track)
+	}
+}

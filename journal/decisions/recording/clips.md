@@ -16,3 +16,14 @@ It closes gaps. Parameter sets stay in the keyframes, and ffmpeg decodes every f
 The first version lost a clip's last pictures when they were reordered. The edit list ends at the sum of the durations, before they are shown. The last sample now covers them.
 
 A minute of a live 720p channel, 74 MB with its MP4, took 0.18 to 0.22 s in a folder and 0.48 to 0.51 s on MinIO. Each is three runs of `tombola clip create`, with the store in memory on the same machine.
+
+## A track that begins midway
+
+ffmpeg was seen to miss the sound of a clip whose broadcast had begun without any. The MP4 was suspected, and is right. Each clip here has 8 s of one track and then 8 s of both. ffmpeg 5.1 and 9 agree.
+
+| The clip gains | Pictures and frames of sound in its MP4 | Read from its playlist |
+|---|---|---|
+| Sound | 480 and 376, with the sound from 8.0 s | 480 and none |
+| Video | 240 and 752, with the video from 8.0 s | None and 752 |
+
+ffmpeg maps a playlist's tracks once, from the first segment's table, and only warns of a later one. A longer probe does not help. To list the absent track in the earlier segments would change signed bytes, so the manual names the limit.

@@ -36,7 +36,16 @@ With curl at a real gateway, a generated recording of 12 hours took 0.13 s on Mi
 | 12 | 49 ms | 292 ms | 63 ms | 2.6 MB |
 | 48 | 225 ms | 639 ms | 63 ms | 5.9 MB |
 
-The memory is in caches with a fixed number of pages, so it grows with a recording only up to their bound.
+What grew was the playlist's text, which is kept so that a reload reads no pages. Each page's text is now kept compressed, and the pieces join into one gzip file. This is one run of five each, on two cores of a busy machine, with no delay at the store:
+
+| Hours | Memory kept, before and after | A reload, with the client's decompression |
+|---|---|---|
+| 1 | 1.43 and 1.38 MB | 2.0 and 0.7 ms |
+| 12 | 2.67 and 1.82 MB | 15 and 7 ms |
+| 24, the longest that a recorder makes | 3.81 and 2.12 MB | 27 and 18 ms |
+| 48 | 5.91 and 2.51 MB | 68 and 34 ms |
+
+It still grows by 9 bytes for each segment, within a cache of about 10 MB for all recordings. Keeping nothing would be flat, but each reload would then read every page again, as opening does. That took 130 to 180 ms for 12 hours. Our own player reads no playlist.
 A segment's name has 4 bytes of its hash, and that playlist is 179 KB in gzip. Names without a hash would be smaller, but a restore can give an unstored number to other bytes.
 A stock player at the live edge of a long recording still fetches the whole playlist at each reload. Delta playlists would mend that, but they are asked for by a query, which caches drop.
 
