@@ -32,8 +32,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// mailboxEvents is about a second of a busy gateway's. Whoever posts to a full mailbox waits.
-const mailboxEvents = 1 << 14
+// publishEvery is how old a Load may be. Making one looks at every worker.
+const publishEvery = pace.Beat - scheduler.TickEvery/2
 
 // Config is what a Fleet needs of its gateway.
 type Config struct {
@@ -55,7 +55,7 @@ type Fleet struct {
 	*payments.Payer
 	config  Config
 	docket  *docket.Docket
-	mailbox chan func()
+	mailbox chan event
 	wake    chan struct{}
 	stopped chan struct{}
 	load    atomic.Pointer[Load]
@@ -82,9 +82,10 @@ type Fleet struct {
 	filedReruns filedReruns
 }
 
-// A Load is the state of the workers, and of the queue for them, at the last tick.
+// A Load is the state of the workers, and of the queue for them, a moment ago.
 type Load struct {
 	scheduler.Fleet
+	at         time.Time
 	lossyLines int
 	// clearLead is how many more of the lines in use are clear than are not.
 	clearLead int
@@ -96,7 +97,7 @@ func (l Load) LinkIsClear() bool { return l.clearLead > 0 }
 // New returns a fleet with no links. It takes posts at once, and acts on them while Run runs.
 func New(config Config) *Fleet {
 	f := &Fleet{
-		config: config, docket: config.Docket, mailbox: make(chan func(), mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		config: config, docket: config.Docket, mailbox: make(chan event, mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		Payer: payments.New(config.Ledger, config.Incarnation.Key(), config.Rules, secretRandom(), config.Events.LowFunds),
 		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
@@ -144,12 +145,14 @@ func (f *Fleet) takeTurns(ctx context.Context) {
 		}
 		for range len(f.mailbox) {
 			f.scheduler.At(time.Now())
-			(<-f.mailbox)()
+			f.handle(<-f.mailbox)
 		}
 		if every == 0 {
 			f.scheduler.At(time.Now())
 			f.scheduler.Tick()
 			f.watchView(time.Now())
+		}
+		if time.Since(f.load.Load().at) >= publishEvery {
 			f.publish()
 		}
 		f.reviews = slices.DeleteFunc(f.reviews, func(review func() bool) bool { return review() })
@@ -167,43 +170,10 @@ func (f *Fleet) wakeWriters() {
 	f.unwoken = f.unwoken[:0]
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// leave posts an event that can wait for the next turn, which is at most a tick away.
-func (f *Fleet) leave(e func()) {
-	select {
-	case f.mailbox <- e:
-	case <-f.stopped:
-	}
-}
-
-func (f *Fleet) post(e func()) {
-	f.leave(e)
-	signal(f.wake)
-}
-
-// ask returns once an event has run, or never will.
-func (f *Fleet) ask(e func()) {
-	done := make(chan struct{})
-	f.post(func() {
-		e()
-		close(done)
-	})
-	select {
-	case <-done:
-	case <-f.stopped:
-	}
-}
-
 func (f *Fleet) publish() {
-	load, now := &Load{Fleet: f.scheduler.Fleet()}, time.Now()
+	load := &Load{Fleet: f.scheduler.Fleet(), at: time.Now()}
 	for _, l := range f.links {
-		load.clearLead += l.line.vote(now)
+		load.clearLead += l.line.vote(load.at)
 		if l.line.lossy.Load() {
 			load.lossyLines++
 		}

@@ -88,10 +88,7 @@ func (f *Fleet) newLink(conn *transport.Conn, engine string, process work.Proces
 // leave posts one of the link's events, and wakes nobody.
 func (l *link) leave(e func()) {
 	l.posted.Add(1)
-	l.fleet.leave(func() {
-		l.handled++
-		e()
-	})
+	l.fleet.enqueue(event{link: l, run: e})
 }
 
 // CaughtUp follows the link's bytes through the kernel, the reader and the mailbox. Each stage is passed by a count

@@ -21,6 +21,8 @@ const (
 	messagesPerSecond, messageBurst, messageBytes = 5000, 10_000, 16 << 10
 	// maxPieces is more than the frames of the longest segment.
 	maxPieces = 1000
+	// Small pieces share a recycled buffer of leastPieceBytes.
+	leastPieceBytes = 4 << 10
 )
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
@@ -72,11 +74,8 @@ func (l *link) receive(ctx context.Context) error {
 
 // hear posts a message, behind the Load that it carries.
 func (l *link) hear(load work.Load, message func()) {
-	came := l.Heard()
-	l.leave(func() {
-		l.fleet.scheduler.Heard(came, l.worker, load)
-		message()
-	})
+	l.posted.Add(1)
+	l.fleet.enqueue(event{link: l, came: l.Heard(), load: load, run: message})
 }
 
 // answer posts the end of a task, for which a segment may be waiting.
@@ -138,9 +137,17 @@ func (l *link) readPiece(t *task, size int) error {
 		t.pieces = nil
 		return l.SkipPayload(size)
 	}
-	piece := segment.NewBuffer(size)[:size]
-	t.pieces = append(t.pieces, piece)
-	return l.ReadPayload(piece)
+	return l.ReadPayload(t.extend(size))
+}
+
+// extend lengthens the output, and returns the bytes to fill in.
+func (t *task) extend(size int) []byte {
+	if n := len(t.pieces); n == 0 || cap(t.pieces[n-1])-len(t.pieces[n-1]) < size {
+		t.pieces = append(t.pieces, segment.NewBuffer(max(size, leastPieceBytes)))
+	}
+	last := &t.pieces[len(t.pieces)-1]
+	*last = (*last)[:len(*last)+size]
+	return (*last)[len(*last)-size:]
 }
 
 func (l *link) receiveResult(frame transport.Frame) error {
