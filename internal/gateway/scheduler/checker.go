@@ -11,8 +11,9 @@ type checker struct {
 	// disputes counts the outputs that await a referee's ruling.
 	disputes int
 	// accused holds the workers that are party to a dispute on the ledger, from any gateway.
-	accused  map[proof.Key]bool
-	fallback partFallback
+	accused    map[proof.Key]bool
+	fallback   partFallback
+	checkTimes checkTimes
 }
 
 // A dispatcher is all that a checker needs of the Scheduler.

@@ -11,28 +11,60 @@ import (
 
 const (
 	shortestHold, longestHold = 200 * time.Millisecond, 600 * time.Millisecond
-	// A channel's hold is holdSlack times the second longest part time of its last timedSegments, which is about their 95th percentile.
-	// The slack is for a checked part, which waits for the slower of two workers.
-	timedSegments = 20
-	holdSlack     = 1.25
+	// A hold is holdSlack times the 95th percentile of recent part times: those of its channel's last timedSegments, or those of
+	// the gateway's last timedChecks, if that is longer. Checks go to any worker, and first copies to the quick ones.
+	timedSegments, timedChecks = 20, 200
+	holdSlack                  = 1.25
 )
 
-// partTimes has, for each of a channel's last segments, the longest that a worker took from a mark to its part's receipt.
+// partTimes has, for each of some segments, the longest that a worker took from a mark to its part's receipt.
 type partTimes []time.Duration
 
-// add leaves out a time that no hold could cover. A longer one would then only delay viewers.
-func (p *partTimes) add(took time.Duration) {
-	if took <= longestHold {
-		*p = append((*p)[max(len(*p)+1-timedSegments, 0):], took)
+// add keeps the newest so many. It leaves out a time that no hold could cover, since a longer one would then only delay viewers.
+func (p *partTimes) add(took time.Duration, kept int) {
+	if took > 0 && took <= longestHold {
+		*p = append((*p)[max(len(*p)+1-kept, 0):], took)
 	}
 }
 
+// hold never follows the longest time alone.
 func (p *partTimes) hold() time.Duration {
 	if len(*p) < 2 {
 		return shortestHold
 	}
-	secondLongest := slices.Sorted(slices.Values(*p))[len(*p)-2]
-	return min(max(time.Duration(holdSlack*float64(secondLongest)), shortestHold), longestHold)
+	percentile := slices.Sorted(slices.Values(*p))[(len(*p)-1)*95/100]
+	return min(max(time.Duration(holdSlack*float64(percentile)), shortestHold), longestHold)
+}
+
+// checkTimes is a gateway's partTimes for checks, and the hold that they asked for a second ago at most.
+type checkTimes struct {
+	recent partTimes
+	hold   time.Duration
+}
+
+func (c *checker) holdFor(ch *channel) time.Duration {
+	return max(ch.partTimes.hold(), c.checkTimes.hold)
+}
+
+// sweepParts is called every second.
+func (c *checker) sweepParts() {
+	c.checkTimes.hold = c.checkTimes.recent.hold()
+	c.fallback.update(c.now)
+}
+
+// learnPartTimes takes a segment that is done, so that no hold follows from the coin of a job whose worker has yet to sign.
+func (c *checker) learnPartTimes(seg *Segment) {
+	seg.channel.partTimes.add(seg.firstTime, timedSegments)
+	c.checkTimes.recent.add(seg.checkTime, timedChecks)
+	if slices.ContainsFunc(seg.jobs, (*job).checked) {
+		c.fallback.countCheck(slices.ContainsFunc(seg.jobs, (*job).checkerWasLate))
+	}
+}
+
+// checkerWasLate is checkWasLate, unless only the first worker was. Whole segments are no cure for that.
+func (j *job) checkerWasLate() bool {
+	checkers := j.partMakers[min(1, len(j.partMakers)):]
+	return j.checkWasLate() && !slices.ContainsFunc(checkers, func(t *task) bool { return !t.pastHold })
 }
 
 // segmentHolds times a segment's parts.
@@ -42,8 +74,8 @@ type segmentHolds struct {
 	// markedAt has when workers were asked for each part. holdsEnded counts the parts whose hold is over.
 	markedAt   []time.Time
 	holdsEnded int
-	// partTime is the segment's entry in its channel's partTimes, or 0.
-	partTime time.Duration
+	// These are its entries in partTimes, for its first copies and for its checks, or 0.
+	firstTime, checkTime time.Duration
 }
 
 // startHolds begins the holds of the parts that are new.
@@ -72,8 +104,12 @@ func (t *task) timePart(now time.Time, index int) {
 	if index < seg.holdsEnded {
 		t.pastHold = true
 	}
-	// Checks are left out, so that no hold follows from a coin, and so are replays, which have to catch up.
-	if t.purpose == purposeFirst && index < len(seg.markedAt) && !t.trace.Started.After(seg.markedAt[0]) {
-		seg.partTime = max(seg.partTime, now.Sub(seg.markedAt[index]))
+	if index >= len(seg.markedAt) || t.trace.Started.After(seg.markedAt[0]) {
+		return // A replay has to catch up.
+	}
+	if took := now.Sub(seg.markedAt[index]); t.purpose == purposeFirst {
+		seg.firstTime = max(seg.firstTime, took)
+	} else {
+		seg.checkTime = max(seg.checkTime, took)
 	}
 }

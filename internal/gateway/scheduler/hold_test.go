@@ -48,23 +48,25 @@ func TestAHoldFollowsItsChannelsWorkersButNotOneSlowSegment(t *testing.T) {
 		took, want time.Duration
 	}{{1, 400, 200}, {1, 400, 500}, {2, 900, 500}, {2, 550, 600}, {timedSegments - 2, 70, 600}, {1, 70, 200}} {
 		for range step.segments {
-			times.add(step.took * time.Millisecond)
+			times.add(step.took*time.Millisecond, timedSegments)
 		}
 		require.Equal(t, step.want*time.Millisecond, times.hold(), step)
 	}
 }
 
-func TestOnlyFirstCopiesLengthenTheHold(t *testing.T) {
-	for which, longer := range []bool{true, false} {
+func TestSlowFirstCopiesLengthenTheirChannelsHoldAndSlowChecksEveryChannels(t *testing.T) {
+	for slowCopy, everyChannel := range []bool{false, true} {
 		w := partsWorld(t, 3)
 		for range 3 {
 			o, _ := w.streamParts(true)
-			_, slow := w.find(o.jobs[0].tasks[which])
+			_, slow := w.find(o.jobs[0].tasks[slowCopy])
 			w.holdUp(t, o, slow)
 			w.until(t, func() bool { return o.done })
 		}
+		other := w.stream(1, new(partLog).follow)
 		_, log := w.finishParts(t, false)
-		require.Equal(t, longer, log.releasedAfter[0] > shortestHold)
+		require.Greater(t, log.releasedAfter[0], shortestHold)
+		require.Equal(t, everyChannel, other.hold > shortestHold)
 	}
 }
 

@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A worker whose parts all appear on time knows that its job has no slow check, and one whose part is past its hold sees at
 // once whether it has any. Referees put that risk back: they rerun outputs that are chosen only after their receipts are in.
@@ -22,12 +19,7 @@ func (c *checker) drawReruns(seg *Segment) {
 	if len(seg.parts) == 0 {
 		return
 	}
-	if seg.partTime > 0 {
-		ch.partTimes.add(seg.partTime)
-	}
-	if slices.ContainsFunc(seg.jobs, (*job).checked) {
-		c.fallback.countCheck(slices.ContainsFunc(seg.jobs, (*job).checkWasLate))
-	}
+	c.learnPartTimes(seg)
 	for _, j := range seg.jobs {
 		switch t := j.accepted; {
 		case t == nil:

@@ -220,7 +220,7 @@ func (s *Scheduler) sweep() {
 		}
 		s.dropStuckDisputes(w)
 	}
-	s.checker.fallback.update(s.now)
+	s.checker.sweepParts()
 	for name, c := range s.channels {
 		s.checker.expireLookBack(c)
 		if s.now.Sub(c.onAirUntil) > time.Minute {

@@ -132,7 +132,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	c := s.channelOf(seg.Header.Channel)
 	seg.began, seg.input, seg.channel, seg.pace = s.now, input, c, &c.pace
 	c.note(s.now, seg)
-	seg.hold = c.partTimes.hold()
+	seg.hold = s.checker.holdFor(c)
 	seg.startHolds(s.now)
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer

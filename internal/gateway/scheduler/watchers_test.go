@@ -38,7 +38,7 @@ func (log *partLog) looksUnchecked(rendition int, w *Worker, lag time.Duration) 
 	return len(log.released) >= 3
 }
 
-// A quarter of the workers watch the playlist. They would spoil the last part of each job that looks unchecked,
+// One operator's workers watch the playlist. They would spoil the last part of each job that looks unchecked,
 // and be convicted of it if anyone else makes that job too.
 func TestAWatchingWorkerWouldBeConvictedOfAtLeastFourInAHundredJobs(t *testing.T) {
 	for fleet, fleetLag := range fleetLags {
@@ -75,15 +75,18 @@ func TestAWatchingWorkerWouldBeConvictedOfAtLeastFourInAHundredJobs(t *testing.T
 }
 
 func watchedWorld(fleetLag func(time.Duration) time.Duration, ownLag time.Duration) (w *world, watchers []*Worker) {
-	w = newWorld(24, 2)
+	w = newWorld(18, 2)
+	for range 6 {
+		watchers = append(watchers, w.join(Member{Operator: "watchers"}, false).Worker)
+	}
 	began := w.clock
-	for i, f := range w.fleet {
+	for _, f := range w.fleet {
 		f.MakesParts = true
 		f.answer = func(task *fakeTask) {
 			task.partLag = time.Duration(float64(fleetLag(w.clock.Sub(began))) * math.Exp(0.4*w.noise.NormFloat64()))
 		}
-		if i < 6 {
-			f.answer, watchers = func(task *fakeTask) { task.partLag = ownLag }, append(watchers, f.Worker)
+		if slices.Contains(watchers, f.Worker) {
+			f.answer = func(task *fakeTask) { task.partLag = ownLag }
 		}
 	}
 	return w, watchers
