@@ -119,7 +119,8 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 	broadcast := b.broadcast
 	b.inFlight.Go(func() {
 		outcome, err := t.play(ctx)
-		if (errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate)) && t.fault == 0 && b.moveOn(broadcast, e) {
+		reused, taken := e.Source.Discontinuity, errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate)
+		if reused && taken && t.fault == 0 && b.moveOn(broadcast, e) {
 			t.sender.Sign(&e.Source, t.data)
 			outcome, err = t.sendWhole(ctx, t.sender)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -100,8 +101,9 @@ func (s *slot) disputedElsewhere(gateway uint64) bool {
 
 // meetsAnothersGap reports whether a segment was given a refused one's position, which has become a gap without its sender's knowing.
 // Such a segment follows a discontinuity, and is too young to have made the gap. An upload never takes another's position.
-func (ch *channel) meetsAnothersGap(now Time, seg *segment) bool {
-	if !seg.Discontinuity || seg.Part != nil || seg.Broadcast != ch.broadcast.Number || deadlineAt(now, 0, int64(seg.AgeMs)) <= now {
+func (ch *channel) meetsAnothersGap(seg *segment) bool {
+	overdue := int64(seg.AgeMs) >= deadlines.Gap.Milliseconds()
+	if !seg.Discontinuity || overdue || seg.Part != nil || seg.Broadcast != ch.broadcast.Number {
 		return false
 	}
 	source, decided := ch.lookUp(seg.Position)

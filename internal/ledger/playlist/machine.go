@@ -184,7 +184,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 
 func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *segment) (r Result) {
 	now := m.now
-	if (cmd.GetLease() != nil || cmd.GetOpen() != nil) && ch.meetsAnothersGap(now, seg) {
+	if (cmd.GetLease() != nil || cmd.GetOpen() != nil) && ch.meetsAnothersGap(seg) {
 		return Result{Refusal: ErrConflict}
 	}
 	switch op := cmd.Op.(type) {

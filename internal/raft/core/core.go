@@ -290,7 +290,7 @@ func (c *Core) packetTo(name string) *Packet {
 func (c *Core) meet(name string) *peer {
 	id := idOf(name)
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{name: name, heard: -aliveTicks}
+		c.peers[id] = &peer{name: name, heard: -aliveTicks, spreadRate: c.spreadRate}
 	}
 	return c.peers[id]
 }

@@ -42,10 +42,11 @@ func (g *group) candidates() []Member {
 func (g *group) ownPlace(members []Member) int { return int(g.id) % len(members) }
 
 // leastSpreadRate is the lowest of all members', so that unlike machines do not pass a group back and forth.
+// One that has failed still counts, or its failure would bring all groups back to one node.
 func (c *Core) leastSpreadRate() int {
 	least := c.ownSpreadRate()
 	for _, m := range c.wanted.Members {
-		if p := c.peers[idOf(m.Name)]; p != nil && c.alive(p) {
+		if p := c.peers[idOf(m.Name)]; p != nil {
 			least = min(least, p.spreadRate)
 		}
 	}

@@ -53,11 +53,12 @@ func (g *group) tickLeader() {
 func (g *group) chooseTransferee() (transferee uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
+	mayStay := !leaving && !c.disk.lagging && c.unreached < unreachedTicks
 	var best uint64
 	for _, m := range c.congestedLast(g.candidates()) {
 		id := idOf(m.Name)
 		if id == c.id {
-			if !leaving && !c.disk.lagging && c.unreached < unreachedTicks {
+			if mayStay {
 				return 0
 			}
 			continue
@@ -65,6 +66,9 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		p, pr := c.peers[id], g.progressOf(id)
 		if p == nil || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
 			continue
+		}
+		if mayStay && c.cpu.busy >= fullPercent && p.busy >= fullPercent {
+			continue // A handover has every gateway send its open commands again, which neither can afford.
 		}
 		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && !c.outrun(p) && !c.tooSlow(p) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
 			return id

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (h *host) stall(d time.Duration) {
@@ -189,9 +188,6 @@ func TestScriptALeaderThatIsShortOfCPUSpreadsItsGroups(t *testing.T) {
 
 // A handover makes every gateway send its open commands again, which a full node can least afford.
 func TestScriptGroupsAreNotHandedBackWhileBothNodesAreFull(t *testing.T) {
-	if knownbug.Fails(t, "the groups moved between full nodes") {
-		return
-	}
 	script(t, 3, func(w *world, hosts []*host) {
 		setBusy := func(percent int) {
 			for _, h := range hosts {

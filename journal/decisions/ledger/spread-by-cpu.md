@@ -28,3 +28,10 @@ In the simulator, where use is given. And once with three real nodes on a core e
 They had not gone back 80 s after the loop ended, on a machine that other work kept busy. No run at full load has shown the gain yet. A full uplink is not counted, and still [moves all groups](../../bugs/ledger/leader-on-a-full-link.md).
 
 One fault is open. Two seconds after a starved ledger was freed, its leader handed all groups back to the first member while both were full, and every gateway sent its open commands again. To hold that back while a node is full has not been tried.
+
+## Two corrections
+
+On 155 machines, the first node was paused for 10 s. Within 0.7 s, three groups whose own leaders were well had moved to the second node, which then led all five. The median wait rose from 103 to 160 ms in the window in which they all moved back.
+Only the first node had ever been full, and a failed node's spread rate no longer counted. It now does. A node that restarts still has to learn its rate again, which takes 4 s.
+
+A leader that is full also hands no group to another node that is full, unless it must go. Each handover has every gateway send its open commands again.
