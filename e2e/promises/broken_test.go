@@ -76,6 +76,10 @@ var brokenBuilds = []brokenBuild{{
 		New: "for _, a := range lost {\nfor _, j := range a.seg.jobs { for _, t := range j.tasks { t.unsampled = true } }\ns.advance(a.seg)",
 	}},
 }, {
+	"P3 a part is shown when its hold ends, checked or not", "parts-checked",
+	[]string{"P3, a part is not shown before its check, or after failing it"},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/partrelease.go", Old: "index, s.checker.passedPart)", New: "index, (*job).madePart)"}},
+}, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
 	[]mutant.Edit{
@@ -226,6 +230,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
+		"parts": "P1 P9", "parts-checked": "",
 		"paid-gaps": "", "fund-drain": "", "store-down": "P11", "private": "P12", "on-air": "P13", "verdict-passed-on": "P7",
 	} {
 		t.Run(scenario, func(t *testing.T) {
@@ -242,8 +247,11 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 }
 
 // triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, real video, which e2e/lab plays,
-// or a sender that fails.
+// a sender that fails, or parts.
 func triedElsewhere(scenario, rule string) bool {
+	if strings.Contains(rule, " part") {
+		return scenario != "parts"
+	}
 	return strings.HasPrefix(rule, "nothing is listed") || strings.Contains(rule, " real ") || strings.Contains(rule, " is closed") && scenario != "gateway-dies"
 }
 
