@@ -3,7 +3,7 @@ warmup_s: 6
 duration_s: 180
 network:
   gateways: 2
-  rules: {round_ms: 1000, book_rounds: 20, probation_jobs: 0}
+  rules: {round_ms: 1000, book_rounds: 30, probation_jobs: 0}
 settings: {low_latency_share: 1}
 accounts:
   main: {count: 10}

@@ -3,12 +3,62 @@
 ## The problem
 
 A worker can watch the playlist. If an unchecked part appeared at once, and a checked one only after its checker's receipt,
-a worker could send one honest part, see that its job is not checked, and spoil the rest.
+a worker could send honest parts, see that its job is not checked, and spoil the last. The first row of the table below is that design.
 
 ## The design
 
-1. **The hold.** No part is proposed until 200 ms after workers were sent its mark, checked or not. The last part is not held.
-   Between segments, a channel's hold follows the times of its first copies, up to 600 ms.
-2. **The look back.** A check that outlasts a hold has a referee rerun the same rendition of the previous segment.
-3. **The second coin.** An output with a part past its hold, or with no next segment to look back at it, is rerun at the usual rate.
-4. **The fall back.** A gateway shows whole segments for a minute if over a tenth of its checks are late, or a rerun waits 15 s.
+1. **The hold.** No part is proposed until 200 ms after workers were sent its mark, checked or not. The last part is not held, so listings wait no longer.
+   The second copy travels meanwhile. Only a tick ends a hold, since a checker's message that did so would show in the timing.
+2. **A longer hold.** Each segment's hold is fixed before its coins are flipped. It is 1.25 times the 95th percentile of the channel's
+   last 20 first copies, or of the gateway's last 200 checks, up to 600 ms.
+3. **The first worker's receipt.** A checked part is shown with it, whoever finished first.
+4. **The look back.** A check that outlasts a hold has a referee rerun the same rendition of the previous segment, whose worker has signed.
+5. **The second coin.** An output is rerun at the usual 5.5% if any of its parts came after its hold, or if no next segment can look back at it.
+   One whose check began after parts were public is always rerun, since the checker could have copied them.
+6. **The fall back.** A gateway shows whole segments for a minute if over a tenth of 30 s of checks were late, and at least ten. It also does if a rerun waits 15 s.
+
+A rerun is a doubt, so it waits for the listing and uses a referee's spare room. Bytes that it finds wrong are withdrawn.
+
+## What each rule gains
+
+`go test ./internal/gateway/scheduler -run AWatchingWorker -v -watch-for 10m` runs the real scheduler on a simulated clock, with 40 channels and 24 workers.
+Six of them, under one operator, mark each job whose parts all came on time and with their own receipt. They send at once, 120 ms late, or just past the hold.
+Each cell is the share of marked jobs that someone else also made, for the best of those three ways. It rests on 10,000 jobs or more, so it is good to about 0.4 points.
+The rows were made by switching rules off. The fall back is off in all.
+
+| Honest workers add to a part | 50 ms | 180 ms | 500 ms | 50, and 500 for 10 s in each minute |
+|---|---|---|---|---|
+| No hold, and no rerun | 0.1% | 0 | 0 | 0.2% |
+| A hold of 200 ms | 5.1% | 3.3% | 0 | 4.5% |
+| A hold that grows | 5.3% | 5.1% | 0.1% | 4.3% |
+| That, and the second coin | 5.4% | 5.4% | 0.1% | 4.6% |
+| A hold that grows, and the look back | 5.3% | 6.5% | 5.7% | 5.9% |
+| **All** | **5.3%** | **6.6%** | **5.8%** | **5.7%** |
+| All, but showing whichever receipt came first | 0.1% | 4.2% | 5.8% | 1.5% |
+| Jobs that referees rerun, with all | 0.02 to 0.2% | 1.1 to 1.5% | 5.5 to 5.9% | 1.9 to 2.0% |
+| The same, if the hold stays at 200 ms | 0.02 to 3.3% | 6.3 to 8.4% | 5.8 to 10.7% | 1.9 to 5.2% |
+
+The second coin gains nothing that these cheats can show. It is for two that they are not: one that waits to see the next segment's first part
+before it signs, and one that spoils only a broadcast's last segment.
+
+## What failed
+
+- **Timing was not the only leak.** The first version released whichever copy had passed, and a part's proof names its worker. So a worker that trailed its checker
+  by 120 ms read a stranger's key in every checked part. The model that chose the design had only times in it. It was found by reading how a part is sealed again
+  if the released copy is not the one that was copied, which would have shown in the timing too.
+- **A hold from first copies alone.** That kept coins out of it, but first copies go to quick workers, and checks to any. In `sample-leak-parts`, with four slow workers in 18,
+  gateways fell back again and again, and each time every viewer stalled. A check's time now counts once its segment is done.
+- **Counting every late part of a checked job for the fall back.** Workers that delayed their own parts could then turn parts off for everyone. Only a late checker counts.
+- **Counting times over 600 ms.** Ten seconds of starved workers added 0.38 s for every viewer for the next 40 s, though no hold would have covered them.
+- **A second coin only for replays and hedges.** A first worker can put itself past the hold just as well. The rule now asks when the part came, and not why.
+
+## In the lab
+
+The audit judges a part as a slot of its own, whose results are the receipts for that part. It was wrong twice in its first runs, and the system was not.
+It took a look back, 2 s after a listing, for a check that the listing had ignored. And it missed that a referee's whole output vouches for a last part.
+
+## Limits
+
+- A gateway keeps a segment's source and outputs until the next one is done, and its memory budget does not count that.
+- A gateway that dies loses the look back at its last segment, and any rerun or withdrawal that is under way.
+- A rerun that goes to the docket, and fails there, withdraws the whole output and not its parts. They are served for 16 s at most.
