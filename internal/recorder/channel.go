@@ -41,8 +41,8 @@ func (v *view) othersHoldBefore(c recording.Cursor) bool {
 type channel struct {
 	recording.Channel
 	view
-	owned bool
-	lease lease
+	owned, backedUp bool
+	lease           lease
 	// lastListed is when the newest entry was.
 	lastListed playlist.Time
 
@@ -81,7 +81,8 @@ func (c *channel) apply(epoch, date uint64, feed *v1.ChannelFeed) (added []*segm
 		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playlist.Time(feed.Clock)}
 		c.lastListed = c.epochSeen
 	}
-	c.owned, c.clock, c.othersHeld = feed.Duty == v1.ChannelFeed_DUTY_OWNER, playlist.Time(feed.Clock), nil
+	c.owned, c.backedUp = feed.Duty == v1.ChannelFeed_DUTY_OWNER, feed.Duty == v1.ChannelFeed_DUTY_BACKUP
+	c.clock, c.othersHeld = playlist.Time(feed.Clock), nil
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
 	}
@@ -198,7 +199,7 @@ func (c *channel) shouldWrite() bool {
 }
 
 func (c *channel) shouldRepair() bool {
-	hasWork := c.lease.duty != v1.ChannelFeed_DUTY_NONE || len(c.withdrawals.pending) > 0
+	hasWork := c.owned || c.backedUp || len(c.withdrawals.pending) > 0
 	return hasWork && !c.repairing && time.Now().After(c.nextRepair)
 }
 

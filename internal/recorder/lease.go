@@ -2,6 +2,7 @@ package recorder
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -16,28 +17,27 @@ import (
 const leaseTime = roster.AbsentAfter - 2*roster.CallEvery
 
 type lease struct {
-	// duty is from the last feed, and asked is when the recorder asked for that.
-	duty  v1.ChannelFeed_Duty
+	// held is what the last feed said, and asked is when the recorder asked for that.
+	held  bool
 	asked time.Time
-	// begins is when any other recorder's lease has run out. It is held from the first feed after that.
-	begins time.Time
-	held   bool
 	// shown follows the last entry that any recorder may have shown to a viewer.
 	shown recording.Cursor
 }
 
+// standInsHaveStopped reports whether a recorder has been present for so long that no other still has a lease on its channels.
+func standInsHaveStopped(recorders []*v1.Recorder, name string) bool {
+	return slices.ContainsFunc(recorders, func(r *v1.Recorder) bool { return r.Name == name && r.PresentMs >= uint64(leaseTime.Milliseconds()) })
+}
+
 // renew takes a feed, by which all before listed has been listed.
-func (l *lease) renew(duty v1.ChannelFeed_Duty, asked time.Time, listed recording.Cursor) {
-	// A backup becomes the owner only when the owner has been silent for longer than a lease, so it need not wait.
-	if mayHaveBeenAbsent := time.Since(l.asked) > roster.AbsentAfter; mayHaveBeenAbsent || l.duty == v1.ChannelFeed_DUTY_NONE {
-		l.begins = time.Now().Add(leaseTime)
-	}
-	held := duty == v1.ChannelFeed_DUTY_OWNER && !asked.Before(l.begins)
-	if held && !l.held {
+func (l *lease) renew(held bool, asked time.Time, listed recording.Cursor) {
+	if held && !l.isValid() {
 		l.show(listed)
 	}
-	l.duty, l.asked, l.held = duty, asked, held
+	l.held, l.asked = held, asked
 }
+
+func (l *lease) isValid() bool { return l.held && time.Since(l.asked) <= leaseTime }
 
 func (l *lease) show(until recording.Cursor) {
 	if l.shown.Before(until) {
@@ -51,25 +51,27 @@ func (r *Recorder) MayShow(head *recording.Head) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c := r.channels[head.Ref.Channel]
-	if c == nil || !c.lease.held || time.Since(c.lease.asked) > leaseTime {
+	if c == nil || !c.lease.isValid() {
 		return false
 	}
-	if head.Next.Before(c.lease.shown) && c.mayGoOnAfter(head) {
+	if head.Next.Before(c.lease.shown) && !c.isWhole(head) {
 		return false
 	}
 	c.lease.show(head.Next)
 	return true
 }
 
-// mayGoOnAfter reports whether the position that was listed after a head's end may belong to the same recording.
-func (c *channel) mayGoOnAfter(head *recording.Head) bool {
-	i, _ := c.find(head.Next)
-	switch {
-	case head.Next.Before(c.stored):
-		return true
-	case i == len(c.queue): // Recording is off now.
-		return c.othersMayFill(head.Next, recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: c.seenFrom})
+// isWhole reports whether a head has all of its recording's entries, though the channel has listed more.
+// That happens when recording is turned off, or the next segment begins another recording.
+func (c *channel) isWhole(head *recording.Head) bool {
+	if moreIsStored := head.Next.Before(c.stored); moreIsStored {
+		return false
 	}
-	next := planPack(head, c.queue[i:i+1], new(view), math.MaxInt64)
-	return !next.ends || len(next.steps) > 0
+	if i, _ := c.find(head.Next); i < len(c.queue) {
+		withNextSegment := planPack(head, c.queue[i:i+1], new(view), math.MaxInt64)
+		return withNextSegment.ends && len(withNextSegment.steps) == 0
+	}
+	// The feed has named nothing more to record. But it may have begun later than the head ends.
+	feedBegan := recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: c.seenFrom}
+	return !c.othersMayFill(head.Next, feedBegan)
 }

@@ -117,13 +117,14 @@ func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 		return nil
 	}
 	r.recorders, r.date, r.fed = feed.Recorders, uint64(feed.UnixMs), time.Now()
+	mayLease := standInsHaveStopped(feed.Recorders, r.Identity.Certificate.Name)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
 		added, err := c.apply(feed.RestoreEpoch, r.date, one)
 		if err != nil {
 			return err
 		}
-		c.lease.renew(one.Duty, asked, c.next)
+		c.lease.renew(c.owned && mayLease, asked, c.next)
 		for _, seg := range added {
 			if seg.place == atGateways {
 				r.takeCustody(seg)

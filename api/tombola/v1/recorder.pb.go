@@ -75,10 +75,12 @@ func (ChannelFeed_Duty) EnumDescriptor() ([]byte, []int) {
 // A Recorder is what one says of itself.
 type Recorder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These three are the node's word. A recorder that has been silent for a few seconds is absent, and is given no channels.
+	// These four are the node's word. A recorder that has been silent for a few seconds is absent, and is given no channels.
 	Name     string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Absent   bool   `protobuf:"varint,2,opt,name=absent,proto3" json:"absent,omitempty"`
 	SilentMs uint64 `protobuf:"varint,13,opt,name=silent_ms,json=silentMs,proto3" json:"silent_ms,omitempty"`
+	// For how long it has not been absent.
+	PresentMs uint64 `protobuf:"varint,14,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
 	// The host:port at which gateways and admins reach it.
 	LinkAddress string `protobuf:"bytes,3,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
 	// Names its store, which must be that of all others.
@@ -148,6 +150,13 @@ func (x *Recorder) GetAbsent() bool {
 func (x *Recorder) GetSilentMs() uint64 {
 	if x != nil {
 		return x.SilentMs
+	}
+	return 0
+}
+
+func (x *Recorder) GetPresentMs() uint64 {
+	if x != nil {
+		return x.PresentMs
 	}
 	return 0
 }
@@ -904,11 +913,13 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\x96\x03\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xb5\x03\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
-	"\tsilent_ms\x18\r \x01(\x04R\bsilentMs\x12!\n" +
+	"\tsilent_ms\x18\r \x01(\x04R\bsilentMs\x12\x1d\n" +
+	"\n" +
+	"present_ms\x18\x0e \x01(\x04R\tpresentMs\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\tR\astoreId\x12\x14\n" +
 	"\x05store\x18\f \x01(\tR\x05store\x12&\n" +

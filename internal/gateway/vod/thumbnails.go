@@ -77,13 +77,15 @@ func (l liveThumbnails) Serve(r *viewers.Request) error {
 	})
 }
 
-// pickLive returns the first usable segment among the newest liveEvery that have one, or nil. So every gateway picks the same for a while.
+// pickLive returns the segment for a live picture, or nil. Positions form groups of liveEvery, and it takes the first usable segment
+// of the newest group that has one. So all gateways pick the same, until the next group begins.
 func pickLive(view *playlist.View, width int, hasToken bool) (picked *playlist.Entry, rendition playlist.Rendition) {
 	if view == nil || view.Ended {
 		return nil, rendition
 	}
 	for i, e := range view.Entries {
-		if e.Private && !hasToken || picked != nil && picked.Position/liveEvery == e.Position/liveEvery {
+		groupHasOne := picked != nil && picked.Position/liveEvery == e.Position/liveEvery
+		if groupHasOne || e.Private && !hasToken {
 			continue
 		}
 		standing := slices.DeleteFunc(slices.Clone(e.Renditions), func(r playlist.Rendition) bool { return view.Withdrawn(e.Position, r.Hash) })

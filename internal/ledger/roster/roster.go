@@ -47,7 +47,8 @@ type Roster struct {
 
 type member struct {
 	*pb.Recorder
-	heard time.Time
+	// It has been heard from arrived until heard, and was never absent between.
+	arrived, heard time.Time
 	// progress is nil if its last call had none.
 	progress map[recording.Channel]*pb.Progress
 	// hearsay says that it was another node that last heard it.
@@ -62,7 +63,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 	if call.Recorder == nil {
 		return money.Refuse(money.Invalid, "the call does not describe its recorder")
 	}
-	m := &member{Recorder: call.Recorder, heard: time.Now()}
+	m := &member{Recorder: call.Recorder, arrived: time.Now(), heard: time.Now()}
 	m.Name, m.Absent = name, false
 	if call.HasProgress {
 		m.progress = make(map[recording.Channel]*pb.Progress, len(call.Progress))
@@ -74,6 +75,9 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 	defer r.mu.Unlock()
 	if err := r.checkStore(m); err != nil {
 		return err
+	}
+	if last := r.members[name]; last != nil && !last.absent() {
+		m.arrived = last.arrived
 	}
 	r.noteSilent(call.Silent)
 	if m.heard.Sub(r.lastCall) > warmUp {
@@ -139,8 +143,12 @@ func (r *Roster) Recorders() []*pb.Recorder {
 
 func (r *Roster) recorders() (all []*pb.Recorder) {
 	for _, name := range slices.Sorted(maps.Keys(r.members)) {
-		described := proto.CloneOf(r.members[name].Recorder)
-		described.Absent, described.SilentMs = r.members[name].absent(), uint64(time.Since(r.members[name].heard).Milliseconds())
+		m := r.members[name]
+		described := proto.CloneOf(m.Recorder)
+		described.Absent, described.SilentMs, described.PresentMs = m.absent(), uint64(time.Since(m.heard).Milliseconds()), 0
+		if !described.Absent {
+			described.PresentMs = uint64(time.Since(m.arrived).Milliseconds())
+		}
 		all = append(all, described)
 	}
 	return all

@@ -18,7 +18,17 @@ Only the last was built.
 
 ## The decision
 
-A feed that names a recorder as owner is a lease of 2 s, from when it was asked for. The ledger calls a recorder absent after 3 s, so a backup that is promoted need not wait. A recorder that arrives or returns waits 2 s, since its stand-in may not have heard of that yet.
+A feed that names a recorder as owner is a lease of 2 s, from when it was asked for. The ledger calls a recorder absent after 3 s, so a backup that is promoted need not wait. A recorder that arrives or returns waits 2 s, since its stand-in may not have heard of that yet. The feed says for how long it has been present.
+At first the recorder judged that by a break in its own feeds. Every stop of the ledger then cost 2 s more, and some requests passed the gateway's 6 s. These are the longest requests with five encoders on `tombola dev`, in one run each. No playlist shrank.
+
+| Fault | By its own feeds | By the ledger's word |
+|---|---|---|
+| A recorder restarts at once | 3.1 s | 0.9 s |
+| One is paused for 3.5 s | 3.4 s | 3.4 s |
+| One ledger node is paused for 8 s | 0.1 s | 0.1 s |
+| The ledger has no quorum for 3 s; for 6 s | 4.5 s; 503 | 2.6 s; 5.5 s |
+| Both recorders are paused for 3 s; for 5 s | 503; 503 | 5.4 s; 503 |
+
 The first feed of a lease gives a mark: all that was listed by then may have been shown. The owner refuses until its playlist reaches the mark, and each answer raises it.
 
 The first idea was to require every listed segment in every answer. One segment that cannot be fetched would then have refused all viewers for 35 s. With the mark, the playlist only stops growing.
