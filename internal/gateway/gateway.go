@@ -127,6 +127,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
+		MeanWait: g.Admission.MeanWait,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
 	g.live = g.newLiveRoute()

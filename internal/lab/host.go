@@ -158,6 +158,9 @@ func (h *Host) setZero() error {
 	}
 	h.run.Zero = h.Start.Add(h.Plan.Warmup)
 	h.clock = record.NewClock(h.run.Zero)
+	if h.shaper != nil {
+		h.shaper.SetZero(h.run.Zero)
+	}
 	return errors.Join(h.run.Save(h.Dir), h.clock.Share(h.Dir))
 }
 

@@ -24,6 +24,8 @@ type Readiness struct {
 	// Headroom is how many more channels it would admit, and Channels how many it has.
 	Headroom int `json:"headroom"`
 	Channels int `json:"channels"`
+	// WaitMs is how long its segments wait after their last byte, or 0 if too few are waiting to tell.
+	WaitMs int64 `json:"wait_ms"`
 }
 
 // Reaches reports whether the gateway is in touch with a playlist group.

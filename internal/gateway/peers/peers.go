@@ -53,6 +53,8 @@ type Config struct {
 	UnfiledVerdicts func(cheats int) []*work.Verdict
 	// Headroom is how many more channels would be admitted, and Channels how many there are.
 	Headroom, Channels func() int
+	// MeanWait is how long its segments now wait after their last byte.
+	MeanWait func() time.Duration
 }
 
 // A Watch may be used by any goroutine.
@@ -213,7 +215,7 @@ func (w *Watch) Readiness() vitals.Readiness {
 	}
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
-		Headroom: w.Headroom(), Channels: w.Channels(),
+		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: w.statedWait().Milliseconds(),
 	}
 }
 

@@ -28,7 +28,10 @@ type survey struct {
 	answers map[string]answer
 	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
 	referrals map[string]referral
-	advisedAt time.Time
+	// advisedAt is when a channel was last advised to move for a missing rendition, and movedAt when one was sent to a quicker gateway.
+	advisedAt, movedAt time.Time
+	// slowSince is zero unless this gateway is slow.
+	slowSince time.Time
 }
 
 func newSurvey() *survey {
@@ -37,6 +40,7 @@ func newSurvey() *survey {
 
 type answer struct {
 	headroom, channels int
+	wait               time.Duration
 	at                 time.Time
 }
 
@@ -45,15 +49,16 @@ type referral struct {
 	at  time.Time
 }
 
-// emptiest counts one more channel at the gateway that has the fewest, of those with so much headroom, and returns it. So the channels
+// emptiest counts one more channel at the gateway that has the fewest, of those that suit and have so much headroom, and returns it. So the channels
 // of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
 //
 // Headroom is for new broadcasts, which an idle gateway lets in by small steps. So for one of a gateway's own channels, which
 // is on air, any headroom will do where there are under half as many.
-func (s *survey) emptiest(least, own int) (url string) {
+func (s *survey) emptiest(least, own int, suits func(answer) bool) (url string) {
 	var best answer
 	for other, a := range s.answers {
-		if (a.headroom >= least || a.headroom > 0 && 2*a.channels < own) && (url == "" || a.channels < best.channels) {
+		hasRoom := a.headroom >= least || a.headroom > 0 && 2*a.channels < own
+		if hasRoom && suits(a) && (url == "" || a.channels < best.channels) {
 			url, best = other, a
 		}
 	}
@@ -66,12 +71,14 @@ func (s *survey) emptiest(least, own int) (url string) {
 	return url
 }
 
+func anyGateway(answer) bool { return true }
+
 // pick returns a gateway for a channel, and whether any has answered.
 func (s *survey) pick(now time.Time, channel string, own int) (url string, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if url = s.referrals[channel].url; s.answers[url].at.IsZero() {
-		url = s.emptiest(1, own)
+		url = s.emptiest(1, own, anyGateway)
 	}
 	s.referrals[channel] = referral{url, now}
 	return url, len(s.answers) > 0
@@ -85,17 +92,19 @@ func (s *survey) advise(now time.Time, own int) string {
 		return ""
 	}
 	s.advisedAt = now
-	return s.emptiest(ample, own)
+	return s.emptiest(ample, own, anyGateway)
 }
 
 // note takes a gateway's answer. One that is in trouble has none.
 func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r == nil || !r.Money || !r.Copy || !r.Workers {
+	switch {
+	case r == nil && !s.slowSince.IsZero(): // This gateway's own link may have lost it.
+	case r == nil || !r.Money || !r.Copy || !r.Workers:
 		delete(s.answers, url)
-	} else {
-		s.answers[url] = answer{r.Headroom, r.Channels, now}
+	default:
+		s.answers[url] = answer{r.Headroom, r.Channels, time.Duration(r.WaitMs) * time.Millisecond, now}
 	}
 }
 

@@ -18,6 +18,8 @@ const (
 	// After lostAfter, a peer's copies are made again. Any sooner would take the CPU from the segments that move here from it.
 	// hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
 	lostAfter, hangUpAfter = 1200 * time.Millisecond, 5 * time.Second
+	// A peer whose answer took slowAnswer past its round trip is passed over for slowMemory, if another can take the copy.
+	slowAnswer, slowMemory = 400 * time.Millisecond, 10 * time.Second
 	// pingAfter is how long a link may be idle.
 	pingAfter  = 750 * time.Millisecond
 	maxPending = 8192
@@ -61,6 +63,8 @@ type link struct {
 	owes                      time.Duration
 	roundTrip, leastRoundTrip time.Duration
 	told                      fill
+	// slowAt is when the last slow answer came.
+	slowAt time.Time
 }
 
 // send reports whether the request went out, in which case exactly one answer will follow.
@@ -99,6 +103,14 @@ func (l *link) queued() time.Duration {
 }
 
 func (l *link) prompt() bool { return l.queued() < silenceTimeout }
+
+// quick reports whether the peer is prompt, and has lately been so.
+func (l *link) quick() bool {
+	l.mu.Lock()
+	wasSlow := time.Since(l.slowAt) < slowMemory
+	l.mu.Unlock()
+	return !wasSlow && l.prompt()
+}
 
 func (l *link) distance() time.Duration {
 	l.mu.Lock()
@@ -169,6 +181,9 @@ func (l *link) readAnswer() error {
 	// The estimate falls at once and rises slowly, so that a pause does not buy the peer a longer timeout.
 	took := time.Since(p.sent)
 	l.roundTrip, l.leastRoundTrip, l.owes = min(took, l.roundTrip+time.Millisecond), min(took, l.leastRoundTrip), l.awake()
+	if took-l.leastRoundTrip > slowAnswer {
+		l.slowAt = time.Now()
+	}
 	if p.answers != nil {
 		p.answers <- a
 	}

@@ -28,7 +28,7 @@ func (s *Store) Near() (near []Peer) {
 }
 
 // takers returns where a new segment's copy should go, best first. Its listing waits for the copy, so this site comes first.
-// Within it, the gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
+// Within it come those that are quick. Of them, the gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
 // Before both comes the partner that has the segment's earlier parts, if any.
 func (s *Store) takers(seg *segment, partner incarnation) []*link {
 	links, reader, nearest := s.ranked(seg.channel), s.cache.reader(seg.channel), time.Hour
@@ -36,6 +36,7 @@ func (s *Store) takers(seg *segment, partner incarnation) []*link {
 		nearest = min(nearest, l.distance())
 	}
 	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
+	preferring(links, len(links), (*link).quick)
 	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest+sameSite })
 	preferring(links, 1, func(l *link) bool { return l.incarnation == partner })
 	return preferring(links, searchDepth, seg.fitsAt)

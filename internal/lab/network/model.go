@@ -2,6 +2,7 @@ package network
 
 import (
 	"container/heap"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 type line struct {
 	bitsPerSecond float64
 	queue         time.Duration
+	// limitedFrom is when the rate begins to apply.
+	limitedFrom time.Duration
 	// free is when the last packet in the queue will have left.
 	free time.Duration
 	// busy is how long it carried packets, in each second.
@@ -20,7 +23,7 @@ type line struct {
 
 // carry returns when a packet's last bit has crossed the line, or false if the queue is full.
 func (l *line) carry(at time.Duration, bytes int) (time.Duration, bool) {
-	if l.bitsPerSecond == 0 {
+	if l.bitsPerSecond == 0 || at < l.limitedFrom {
 		return at, true
 	}
 	if l.free-at > l.queue {
@@ -47,8 +50,14 @@ type station struct {
 }
 
 func newStation(s scenario.Link) *station {
-	return &station{Link: s, up: line{bitsPerSecond: s.Up, queue: s.Queue}, down: line{bitsPerSecond: s.Down, queue: s.Queue}}
+	made := &station{Link: s, up: line{bitsPerSecond: s.Up, queue: s.Queue}, down: line{bitsPerSecond: s.Down, queue: s.Queue}}
+	if s.RatesFrom > 0 {
+		made.limitFrom(math.MaxInt64)
+	}
+	return made
 }
+
+func (s *station) limitFrom(at time.Duration) { s.up.limitedFrom, s.down.limitedFrom = at, at }
 
 func (s *station) loses() bool { return s.Loss > 0 && rand.Float64() < s.Loss }
 

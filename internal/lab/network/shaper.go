@@ -182,6 +182,17 @@ func (s *Shaper) ends(h held) (from, to *station) {
 	return cmp.Or(from, outside), cmp.Or(to, outside)
 }
 
+// SetZero says when the warm-up ends, from which each link's RatesFrom counts.
+func (s *Shaper) SetZero(zero time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, station := range s.byMark {
+		if station.RatesFrom > 0 {
+			station.limitFrom(zero.Sub(s.start) + station.RatesFrom)
+		}
+	}
+}
+
 func (s *Shaper) note(err error) {
 	if err == nil {
 		return

@@ -163,6 +163,7 @@ links:
     on: []            # All of these: a node's name, all-ROLE, operator-N, workers.GROUP.
     up_mbit_s: 0      # dist; what the node can send. 0 is no limit.
     down_mbit_s: 0    # dist; what it can be sent.
+    rates_from_s: 0   # If above 0, the link has no limit until then.
     round_trip_ms: 0  # dist; half is added each way.
     queue_ms: 50      # A packet that would wait longer for the link is dropped.
     loss_percent: 0   # dist; of the packets each way, lost at random.

@@ -11,6 +11,7 @@ type Links struct {
 	On          []string `yaml:"on"`
 	UpMbitS     Dist     `yaml:"up_mbit_s"`
 	DownMbitS   Dist     `yaml:"down_mbit_s"`
+	RatesFromS  float64  `yaml:"rates_from_s"`
 	RoundTripMs Dist     `yaml:"round_trip_ms"`
 	QueueMs     float64  `yaml:"queue_ms"`
 	LossPercent Dist     `yaml:"loss_percent"`
@@ -30,6 +31,8 @@ type Site struct {
 type Link struct {
 	// Up and Down are in bits a second, or 0 for no limit.
 	Up, Down float64
+	// RatesFrom, if set, is when they begin to apply.
+	RatesFrom time.Duration
 	// Queue is how long a packet may wait for either. One that would wait longer is dropped.
 	Queue time.Duration
 	// RoundTrip is added half to what the node sends, and half to what it is sent.
@@ -64,7 +67,7 @@ func (p *Plan) planLinks() error {
 		for i, node := range nodes {
 			r := p.Rand("links/"+name, i)
 			p.Links[node] = Link{
-				Up: 1e6 * g.UpMbitS.Draw(r), Down: 1e6 * g.DownMbitS.Draw(r), Queue: Seconds(g.QueueMs / 1000),
+				Up: 1e6 * g.UpMbitS.Draw(r), Down: 1e6 * g.DownMbitS.Draw(r), RatesFrom: Seconds(g.RatesFromS), Queue: Seconds(g.QueueMs / 1000),
 				RoundTrip: p.Links[node].RoundTrip + Seconds(g.RoundTripMs.Draw(r)/1000), Loss: g.LossPercent.Draw(r) / 100,
 			}
 		}

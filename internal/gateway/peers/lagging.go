@@ -1,0 +1,96 @@
+package peers
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ingest"
+)
+
+// A gateway whose link or machine has slowed lists later and later for some seconds before it loses anything.
+// In that time it sends new segments to gateways that are much quicker. See journal/decisions/gateways/slowed-gateway.md.
+
+const (
+	// A gateway is slow while its mean wait is slowWait or more.
+	slowWait = 500 * time.Millisecond
+	// It moves channels once that has lasted for slowFor, in which it hears whether another gateway is slow too.
+	slowFor = askEvery + 50*time.Millisecond
+	// It moves one in each moveEvery, to a gateway that is quickerBy times as quick.
+	moveEvery, quickerBy = 50 * time.Millisecond, 3
+	// For laggingFor after that, it still counts as slow.
+	laggingFor = 20 * time.Second
+)
+
+var (
+	errLagging = fmt.Errorf("%w: it is much slower than another just now", ingest.ErrUnavailable)
+	laggingLog = rate.Sometimes{Interval: laggingFor}
+)
+
+// Lagging reports whether this gateway has lately moved channels away for its slowness.
+func (w *Watch) Lagging() bool {
+	w.survey.mu.Lock()
+	defer w.survey.mu.Unlock()
+	return time.Since(w.survey.movedAt) < laggingFor
+}
+
+// statedWait is the mean wait that others are told. A gateway that is quick only because it has moved channels should get no more.
+func (w *Watch) statedWait() time.Duration {
+	if w.Lagging() {
+		return max(w.MeanWait(), slowWait)
+	}
+	return w.MeanWait()
+}
+
+// ReferIfLagging refuses a segment that has just begun, if this gateway is much slower than the one that the refusal names.
+func (w *Watch) ReferIfLagging(channel string) error {
+	url := w.survey.quicker(time.Now(), channel, w.MeanWait())
+	if url == "" {
+		return nil
+	}
+	laggingLog.Do(func() {
+		slog.Warn("this gateway is much slower than others, so it is moving channels to them; check its link and CPU")
+	})
+	return &ingest.Referral{Err: errLagging, URL: url}
+}
+
+// quicker takes this gateway's mean wait, and returns the gateway that a channel should move to, or "".
+func (s *survey) quicker(now time.Time, channel string, wait time.Duration) (url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wait < slowWait {
+		s.slowSince = time.Time{}
+		return ""
+	} else if s.slowSince.IsZero() {
+		s.slowSince = now
+	}
+	isQuicker := func(a answer) bool { return quickerBy*a.wait < wait }
+	cameBack := now.Sub(s.referrals[channel].at) < deadlines.SegmentLength/2 // Its sender may know no other gateway.
+	if cameBack || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < moveEvery || s.othersAreSlow(isQuicker) {
+		return ""
+	}
+	// A channel that is on air needs only some headroom, however many went before it.
+	if url = s.emptiest(1, math.MaxInt, isQuicker); url != "" {
+		s.movedAt, s.referrals[channel] = now, referral{url, now}
+	}
+	return url
+}
+
+// othersAreSlow judges by the answers since this gateway turned slow. If there are none, the trouble is its own link.
+func (s *survey) othersAreSlow(isQuicker func(answer) bool) bool {
+	quick, slow := 0, 0
+	for _, a := range s.answers {
+		switch {
+		case a.at.Before(s.slowSince):
+		case isQuicker(a):
+			quick++
+		default:
+			slow++
+		}
+	}
+	return slow > quick
+}
