@@ -166,7 +166,13 @@ func (p *Pipeline) reserve(t *transcoding, bytes int) error {
 }
 
 func (p *Pipeline) release(t *transcoding) {
-	if p.Store.Release(t.room.reserved); t.room.ended {
+	if reserved := t.room.reserved; t.InParts {
+		// The store has only its parts. The scheduler keeps its source and its whole outputs until the next segment is done, for a rerun.
+		time.AfterFunc(milliseconds(t.Header.NominalMs), func() { p.Store.Release(reserved) })
+	} else {
+		p.Store.Release(reserved)
+	}
+	if t.room.ended {
 		p.Admission.Unlisted.Add(-1)
 	}
 }
