@@ -5,6 +5,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
@@ -14,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/gateway/pipeline"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -129,6 +131,11 @@ func (g *gateway) join(ctx context.Context) error {
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
 		MeanWait: g.Admission.MeanWait,
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
+		Ration:   func() ration.Report { return g.Fleet.Load().Ration }, Evicted: g.Admission.Evicted,
+		ShareWith: func(reports []ration.Report, evicted []string) {
+			g.Fleet.ShareWith(reports)
+			g.Admission.EvictedElsewhere(time.Now(), evicted)
+		},
 	})
 	g.live = g.newLiveRoute()
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)

@@ -89,7 +89,7 @@ func (l *link) release(cost work.CPU) {
 }
 
 func (w *worker) setCapacity() {
-	w.capacity = w.meter.capacity()
+	w.capacity = work.CPU(float64(w.meter.capacity()) * w.supply.share())
 	capacityCores.Set(float64(w.capacity) / float64(work.Core))
 }
 

@@ -47,8 +47,9 @@ type worker struct {
 	instance uint64
 
 	// mu guards the rest, and every link's state. Messages are queued under it, so their loads are in order.
-	mu    sync.Mutex
-	meter meter
+	mu     sync.Mutex
+	meter  meter
+	supply coreSupply
 	// held is the cost of all tasks in hand, and heldBytes the size of their sources.
 	capacity, held work.CPU
 	heldBytes      int
@@ -95,6 +96,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		slog.Warn("worker.slots is more than this machine's cores, so it is lowered", "slots", cfg.Slots, "cores", cores)
 		w.meter.cores = cores
 	}
+	w.supply = newCoreSupply(w.meter.cores)
 	w.setCapacity()
 	// The self-test is short, and a stop during it is not its failure.
 	first, err := w.openEngine(context.WithoutCancel(ctx))
@@ -141,6 +143,9 @@ func (w *worker) serve(ctx context.Context) error {
 
 	watching, stopWatching := context.WithCancel(ctx)
 	w.background.Go(func() { w.watchEngine(watching) })
+	if w.network.Engine == engine.FFmpeg {
+		w.background.Go(func() { w.watchCores(watching) })
+	}
 	if w.docket != nil {
 		w.announceKept()
 		w.background.Go(func() { w.workDocket(watching) })

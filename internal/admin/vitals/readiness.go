@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,6 +27,10 @@ type Readiness struct {
 	Channels int `json:"channels"`
 	// WaitMs is how long its segments wait after their last byte, or 0 if too few are waiting to tell.
 	WaitMs int64 `json:"wait_ms"`
+	// Ration is what it asks of its workers.
+	Ration ration.Report `json:"ration"`
+	// Evicted names the new channels that it has sent away for lack of workers.
+	Evicted []string `json:"evicted"`
 }
 
 // Reaches reports whether the gateway is in touch with a playlist group.

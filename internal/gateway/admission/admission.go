@@ -78,9 +78,10 @@ type Controller struct {
 	// waiting is the cost of the established ones that were sent away, and still ask.
 	demand, least, waiting Load
 	// The fleet's gauge is of the workers up to the watched rate. dear is what channels cost the dearer ones, and is no part of demand.
-	watched ticket.Rate
-	dearer  []scheduler.Tier
-	dear    map[ticket.Rate]dearCost
+	watched          ticket.Rate
+	dearer           []scheduler.Tier
+	dear             map[ticket.Rate]dearCost
+	evictedElsewhere []string
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical Load
 	pauses  pause.Clock
@@ -123,7 +124,7 @@ func (c *Controller) Enter(now time.Time, ch Channel, onAir bool) *Refusal {
 		return nil
 	}
 	// Where a shortage has been proven, one that moves is likelier a newcomer that another gateway has sent away.
-	if s.Channel, s.calm = ch, 0; onAir && !c.limited(s) {
+	if s.Channel, s.calm = ch, 0; !c.wasEvicted(now, s) && onAir && !c.limited(s) {
 		s.calm = establishedAfter
 	}
 	return c.enter(now, s)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -28,11 +29,13 @@ const (
 	storeShare = 13.0 / 16
 	// Checks take checkShare of what the channels do, since each decodes again.
 	checkShare = 0.09
+	// creditNoise is in ladders.
+	creditNoise = 3
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
 func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store) {
-	credit, last, sent := 0.0, time.Now(), new(packets)
+	last, sent := time.Now(), new(packets)
 	pace.Repeat(ctx, ObserveEvery, func() {
 		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
 		was, lag, load := c.Status(), max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery), workers.Load().Fleet
@@ -44,12 +47,9 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		if was.Demand[CPU] <= tunings[CPU].floor {
 			forCPU /= 2
 		}
-		// Credit comes and goes by a ladder whenever another gateway is between two segments. A larger change is taken at once.
-		one := was.Demand[Fleet] / float64(max(was.Carried(), 1))
-		credit = min(max(credit+(load.Credit-credit)/8, load.Credit-2*one), load.Credit+one)
 		link.clear = workers.Load().LinkIsClear()
 		readings := [Resources]Reading{
-			Fleet: readFleet(load, credit, &was),
+			Fleet: readFleet(load, &was),
 			CPU:   own,
 			Link:  link.read(forCPU, store.Silent(time.Second), sent.resentShare(), was.Demand[Link]),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
@@ -92,13 +92,31 @@ func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
 
 // readFleet reads the wait for a worker. The scheduler keeps that short by trimming,
 // so a fleet that trims is late too, unless it has plenty and no worker suits the ladder.
-func readFleet(f scheduler.Fleet, credit float64, last *Status) Reading {
+func readFleet(f scheduler.Fleet, last *Status) Reading {
 	if f.Capacity == 0 {
 		return Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
-	r := Reading{Estimate: (credit - f.Slack) / (1 + checkShare), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
+	r := Reading{Estimate: fleetEstimate(f, last), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
+	if f.Ration.Scope == ration.Nobody {
+		r.Delay = min(r.Delay, tunings[Fleet].calm) // The scheduler takes it for a backlog that will pass.
+	}
 	if len(f.Cuts) > last.Carried()/50 && last.Share == 1 && r.Busy > plenty {
 		r.Delay = max(r.Delay, tunings[Fleet].late)
 	}
 	return r
+}
+
+// fleetEstimate is over the demand if there is room for more, and under it only if channels must leave.
+func fleetEstimate(f scheduler.Fleet, last *Status) float64 {
+	demand, byCredit := last.Demand[Fleet], f.Credit/(1+checkShare)
+	// Credit shows a surge at other gateways sooner than their reports do. But it comes and goes by a few ladders with their checks.
+	noise := creditNoise * demand / float64(max(last.Carried(), 1))
+	estimate := max(min(f.Admissible, byCredit+noise), demand)
+	if f.Surplus > 0 {
+		estimate = min(estimate, ration.Sum(f.Ration.Channels).Whole-f.Surplus)
+	}
+	if f.Ration.Scope == ration.Everybody && f.Ration.Load > 1 {
+		estimate = min(estimate, byCredit) // Even the lowest renditions may not fit.
+	}
+	return estimate
 }

@@ -20,6 +20,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
@@ -200,6 +201,9 @@ func (f *Fleet) LineTrouble() string {
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take. Ladders are trimmed to that.
 func (f *Fleet) Afford(share float64) { f.leave(func() { f.scheduler.Afford(share) }) }
+
+// ShareWith takes what other gateways ask of their workers.
+func (f *Fleet) ShareWith(others []ration.Report) { f.leave(func() { f.scheduler.ShareWith(others) }) }
 
 // Linked returns the workers and the referees that are linked and not frozen.
 func (f *Fleet) Linked() (workers, referees []proof.Key) {

@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -55,6 +56,10 @@ type Config struct {
 	Headroom, Channels func() int
 	// MeanWait is how long its segments now wait after their last byte.
 	MeanWait func() time.Duration
+	// Ration and Evicted are for its Readiness. ShareWith is given those of the other gateways.
+	Evicted   func() []string
+	Ration    func() ration.Report
+	ShareWith func(reports []ration.Report, evicted []string)
 }
 
 // A Watch may be used by any goroutine.
@@ -114,7 +119,9 @@ func (w *Watch) Run(ctx context.Context, sendAway func()) {
 			asked = askedPeers
 		}
 		answers := w.ask(ctx, client, &own, others, asked)
-		if w.survey.expire(time.Now()); w.Draining() {
+		w.survey.expire(time.Now())
+		w.ShareWith(w.survey.reports())
+		if w.Draining() {
 			return // Its encoders are given successors instead.
 		}
 		split := slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
@@ -216,6 +223,7 @@ func (w *Watch) Readiness() vitals.Readiness {
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
 		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: w.statedWait().Milliseconds(),
+		Ration: w.Ration(), Evicted: w.Evicted(),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -41,6 +42,8 @@ func newSurvey() *survey {
 type answer struct {
 	headroom, channels int
 	wait               time.Duration
+	ration             ration.Report
+	evicted            []string
 	at                 time.Time
 }
 
@@ -104,8 +107,18 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	case r == nil || !r.Money || !r.Copy || !r.Workers:
 		delete(s.answers, url)
 	default:
-		s.answers[url] = answer{r.Headroom, r.Channels, time.Duration(r.WaitMs) * time.Millisecond, now}
+		s.answers[url] = answer{r.Headroom, r.Channels, time.Duration(r.WaitMs) * time.Millisecond, r.Ration, r.Evicted, now}
 	}
+}
+
+// reports returns what the gateways that have lately answered ask of their workers, and whom they have evicted.
+func (s *survey) reports() (reports []ration.Report, evicted []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, a := range s.answers {
+		reports, evicted = append(reports, a.ration), append(evicted, a.evicted...)
+	}
+	return reports, evicted
 }
 
 func (s *survey) expire(now time.Time) {

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -46,7 +45,7 @@ type caps struct {
 const noTop = ^ticket.Rate(0)
 
 func wholeFleet() caps {
-	return caps{parts: []*part{{top: noTop, partPlan: partPlan{share: math.Inf(1)}}}}
+	return caps{parts: []*part{{top: noTop}}}
 }
 
 func (c *caps) partOfWorker(w *Worker) *part {

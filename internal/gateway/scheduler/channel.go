@@ -1,31 +1,29 @@
 package scheduler
 
 import (
-	"math"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 // checkFullyFor is how long all of a channel's jobs are checked, after a source on which a cheat would risk nothing.
 const checkFullyFor = time.Minute
 
-// Every newcomer's class is below this, and every other above.
-const established = math.MaxInt32 + 1
-
 // A channel is what the scheduler remembers from one segment to the next.
 type channel struct {
 	pace
 	name string
-	// Its first segment came at since, and its last one says that it is on air until onAirUntil.
-	since, onAirUntil time.Time
-	// A lower class is trimmed first.
-	class int64
+	rank ration.Rank
+	// Its last segment says that it is on air until onAirUntil.
+	onAirUntil time.Time
 	// rateCap is its account's.
 	rateCap ticket.Rate
 	// demands has that of its last ladder with each number of top renditions cut, and cut is the plan's number.
-	demands    []demand
-	cut        int
+	demands []demand
+	cut     int
+	// fits says that the plan has room for its whole ladder.
+	fits       bool
 	checkUntil time.Time
 	partTimes  partTimes
 	// previous is its last segment that is done, if that had parts and may still be looked back at.
@@ -35,7 +33,7 @@ type channel struct {
 func (s *Scheduler) channelOf(name string) *channel {
 	c := s.channels[name]
 	if c == nil {
-		c = &channel{pace: pace{ratio: 1}, name: name, since: s.now}
+		c = &channel{pace: pace{ratio: 1}, name: name, rank: ration.Rank{SinceMs: s.now.UnixMilli()}}
 		s.channels[name] = c
 	}
 	return c
@@ -43,10 +41,11 @@ func (s *Scheduler) channelOf(name string) *channel {
 
 // note takes a channel's newest segment.
 func (c *channel) note(now time.Time, seg *Segment) {
-	c.onAirUntil = now.Add(time.Duration(seg.Header.NominalMs)*time.Millisecond + time.Second)
-	if c.class = int64(seg.Priority); !seg.Newcomer {
-		c.class += 2 * established
+	if seg.Newcomer && now.After(c.onAirUntil) { // It has been admitted anew.
+		c.rank.SinceMs = now.UnixMilli()
 	}
+	c.rank.Newcomer, c.rank.Priority = seg.Newcomer, seg.Priority
+	c.onAirUntil = now.Add(time.Duration(seg.Header.NominalMs)*time.Millisecond + time.Second)
 	c.rateCap, c.demands = seg.RateCap, c.demands[:0]
 	for cut := range max(len(seg.Ladder), 1) {
 		d := demand{cores: Cost(seg, seg.Ladder[cut:])}

@@ -29,6 +29,8 @@ type fakeWorker struct {
 	// finite says that its tasks also queue for its capacity, which is taken until busyUntil.
 	finite    bool
 	busyUntil time.Time
+	// overstated is the share by which its capacity is more than it can do.
+	overstated float64
 	// lingers says that its link does not end once it is aborted.
 	lingers bool
 	// answer says what it makes of a task; nil means the right output.
@@ -160,7 +162,7 @@ func (f *fakeWorker) feed(attempt work.TaskID, bytes int, ms uint32, last bool) 
 			took := serviceTime[t.Profile.Height] * float64(bytes) / 2000 * t.slow * (1 + 0.1*f.world.noise.NormFloat64())
 			t.ready, t.ended = later(t.ready, f.world.clock).Add(time.Duration(took*float64(time.Millisecond))), last
 			if f.finite {
-				f.busyUntil = later(f.busyUntil, f.world.clock).Add(time.Duration(bytes) * time.Millisecond * time.Duration(t.Cost) / time.Duration(f.capacity))
+				f.busyUntil = later(f.busyUntil, f.world.clock).Add(time.Duration(bytes) * time.Millisecond * time.Duration(float64(t.Cost)*(1+f.overstated)) / time.Duration(f.capacity))
 				t.ready = later(t.ready, f.busyUntil)
 			}
 			if last {

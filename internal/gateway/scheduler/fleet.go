@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -16,12 +17,16 @@ type Fleet struct {
 	Dearer  []Tier
 	// Credit is the part of their Capacity that other gateways do not hold, and Free the part that nobody does.
 	Capacity, Credit, Free float64
-	// Slack is the part of the Credit that is kept for reruns.
-	Slack float64
+	// held is what this gateway's tasks hold.
+	held float64
+	// Admissible is what the whole ladders of this gateway's channels may cost with a new one. Surplus is the cost of its newcomers that must leave.
+	Admissible, Surplus float64
+	// Ration is for other gateways.
+	Ration ration.Report
 	// Waiting counts the segments that have a job for which no worker has room.
 	Waiting int
-	// Waited is the longest that one of them has.
-	Waited time.Duration
+	// Waited is the longest that one of them has, and totalWait their sum.
+	Waited, totalWait time.Duration
 	// Cuts holds how many top renditions each channel loses, if any. It is never changed.
 	Cuts map[string]int
 	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
@@ -43,10 +48,11 @@ func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 	if f.Cuts, f.Dearer = s.cuts, s.dearer; p.top != noTop {
 		f.Watched = p.top
 	}
+	f.Admissible, f.Surplus, f.Ration = p.admissible, p.surplus, p.report
 	f.Capacity, f.Credit, f.Free, _ = s.credit(func(w *Worker) bool { return s.partOfWorker(w) == p })
 	for i, w := range s.workers {
-		if offer := s.offer(w); s.partOfWorker(w) == p {
-			f.Slack += min(slackForReruns*cores(offer.Capacity), cores(offer.Credit))
+		if s.partOfWorker(w) == p {
+			f.held += cores(w.held)
 		}
 		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity, work.CPU(w.Cores)*work.Core)
 		f.LowestRate, f.TopRate = min(cmp.Or(f.LowestRate, w.Rate), w.Rate), max(f.TopRate, w.Rate)
@@ -55,6 +61,7 @@ func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 	for _, seg := range s.waiting {
 		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done && s.partOf(seg.RateCap) == p {
 			f.Waiting, f.Waited = f.Waiting+1, max(f.Waited, s.now.Sub(seg.waitingSince))
+			f.totalWait += s.now.Sub(seg.waitingSince)
 		}
 	}
 	return f

@@ -6,12 +6,8 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-const (
-	// A worker's word counts up to this many times what it has carried, or what is usual among those that have carried anything.
-	believedTimes = 4
-	// slackForReruns is the share of each worker's capacity that new channels may not fill.
-	slackForReruns = 0.02
-)
+// A worker's word counts up to this many times what it has carried, or what is usual among those that have carried anything.
+const believedTimes = 4
 
 // offer is what a worker adds to the fleet's sums, which decide admission and trimming for everybody. So its word alone moves them little.
 func (s *Scheduler) offer(w *Worker) work.Load {

@@ -24,7 +24,7 @@ func TestAWorkerThatOffersNothingTakesNoRoomFromTheFleet(t *testing.T) {
 		}
 		w.run(2 * time.Second)
 		after := w.Fleet()
-		require.InDelta(t, before.Credit-before.Slack, after.Credit-after.Slack, 0.001)
+		require.InDelta(t, before.Credit, after.Credit, 0.001)
 		if inUse {
 			require.InDelta(t, before.Capacity, after.Capacity, 0.001)
 		}

@@ -18,8 +18,10 @@ func (s *Scheduler) isShort(p *part) bool {
 	return !p.noRoomAt.IsZero() && !p.noRoomAt.Before(s.pumpedAt)
 }
 
-// full reports whether a part has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
-func (s *Scheduler) full(p *part) bool { return s.isShort(p) || s.now.Before(p.fullUntil) }
+// full reports whether a part is crowded, or has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
+func (s *Scheduler) full(p *part) bool {
+	return p.report.Load > crowdedLoad || s.isShort(p) || s.now.Before(p.fullUntil)
+}
 
 func (s *Scheduler) openSegments() []*Segment { return s.segments }
 

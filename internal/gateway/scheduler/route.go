@@ -90,6 +90,10 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 			return true
 		}
 	}
+	if why == purposeFirst && from == len(jobs)-1 && s.catchUpOnReferee(jobs[from]) {
+		s.drop(jobs[:from])
+		return true
+	}
 	// Jobs before cut are dropped if the rest find a worker. Until then the shortage may pass.
 	for i, cut := from, from; i < len(jobs); i++ {
 		if len(seg.history) == 0 {
@@ -184,10 +188,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		return w, taken
 	}
 	capacity, _, free, spare := s.credit(inReach)
-	if why == purposeCheck {
-		spare += capacity / slackShare
-	}
-	if spare >= cores(all) && (!p.trims || seg.channel.class >= established && p.spares) {
+	if s.mayOverbook(jobs, why, capacity, spare) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}
@@ -202,6 +203,21 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		s.noRoomFor, s.noRoomCap = all, reach
 	}
 	return nil, nil
+}
+
+// mayOverbook reports whether some jobs may go to a worker that lacks the credit. It takes the fleet's capacity, and how much of that is not booked.
+func (s *Scheduler) mayOverbook(jobs []*job, why purpose, capacity, spare float64) bool {
+	seg := jobs[0].seg
+	switch {
+	case seg.channel.fits && why != purposeHedge, jobs[0].isStuck():
+		spare += 2 * seg.channel.demands[0].cores // Checks come by chance, and a few at once fill a small fleet.
+	case s.partOf(seg.RateCap).trims:
+		return false
+	}
+	if why == purposeCheck {
+		spare += capacity / slackShare
+	}
+	return spare >= cores(cost(jobs, why))
 }
 
 // best returns the best of a few random workers that have the room that is needed, or are idle. One that would fall behind uses up no choice.

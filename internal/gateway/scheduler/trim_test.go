@@ -12,7 +12,6 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func longestWait(all []*outcome) time.Duration {
@@ -92,12 +91,8 @@ func TestAWithholderThatStatesATinyCapacityIsHedgedInAFullFleet(t *testing.T) {
 	}
 }
 
-// The backlog of the loss takes longer than that to clear. See journal/bugs/scheduling/hedges-fed-a-backlog.md.
 func TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "segments waited too long") {
-		return
-	}
 	requireQuickRecovery(t, 6)
 }
 

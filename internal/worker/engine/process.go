@@ -103,6 +103,7 @@ func (p *process) watchMemory(allowed uint64, kill context.CancelCauseFunc) {
 			return
 		case <-ticker.C:
 		}
+		p.note(cpuTime(p.pid))
 		if heapBytes(p.pid) > allowed {
 			kill(fmt.Errorf("ffmpeg took more than %d MiB of memory", allowed>>20))
 			return
@@ -171,10 +172,17 @@ func (p *process) used() time.Duration {
 }
 
 func (p *process) note(spent time.Duration) {
-	for seen := p.spent.Load(); int64(spent) > seen && !p.spent.CompareAndSwap(seen, int64(spent)); {
-		seen = p.spent.Load()
+	for seen := p.spent.Load(); int64(spent) > seen; seen = p.spent.Load() {
+		if p.spent.CompareAndSwap(seen, int64(spent)) {
+			spentByAll.Add(int64(spent) - seen)
+		}
 	}
 }
+
+var spentByAll atomic.Int64
+
+// CPUTime returns what every ffmpeg that this program has started has had. Those that still run count up to a moment ago.
+func CPUTime() time.Duration { return time.Duration(spentByAll.Load()) }
 
 // trusted reports whether the pictures that have been read so far may be used before the process has ended.
 func (p *process) trusted(decodes bool) bool {

@@ -19,7 +19,7 @@ While a part of the fleet is full, or busy and trimmed, a chunk is not late unti
 
 Two other cures failed. Giving only a first large chunk its own duration left waits of 2 to 5 s, since small chunks queue behind large ones. Starting nothing on a worker with a backlog hid the shortage from the plan, and made more gaps than before.
 
-**What is left.** The old test also wants waits under 0.5 s from 6 s after the loss, and they are 1.2 s then. The loss leaves about 1.7 s of work for the whole fleet, which has 6% to spare. `TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly` stays marked for that.
+**What is left.** The old test also wants waits under 0.5 s from 6 s after the loss, and they are 1.2 s then. The loss leaves about 1.7 s of work for the whole fleet, which has 6% to spare. `TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly` stayed marked for that, until [referees took the backlog](../../decisions/overload/steady-full-fleet.md#the-backlog-of-a-lost-fleet).
 
 ## An attempt at the rest
 

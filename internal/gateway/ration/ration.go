@@ -1,0 +1,165 @@
+// Package ration lets gateways that share workers agree on how full those are, and on which channels give way.
+//
+// A worker's credit shows what other gateways hold, but not what they have trimmed, or how new their channels are.
+// So each gateway tells the others in a Report. All costs are in nominal cores.
+package ration
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// mostGroups bounds the size of a Report.
+	mostGroups = 16
+	// Gateways whose workers differ by more in how busy they are cannot have the same workers.
+	mostBusyDifference = 0.25
+	// A gateway's own figure for the load is right within this factor. Reports that differ by more are out of date.
+	mostLoadError = 1.1
+)
+
+// A Rank places a channel in the order in which channels give way.
+type Rank struct {
+	Newcomer bool  `json:"newcomer,omitzero"`
+	Priority int32 `json:"priority,omitzero"`
+	// SinceMs is the Unix time at which it came on air. Gateways agree on the order even if their clocks differ.
+	SinceMs int64 `json:"since_ms"`
+}
+
+// Compare puts newcomers first, then the lowest priority, and then the newest.
+func (r Rank) Compare(other Rank) int {
+	switch {
+	case r.Newcomer && !other.Newcomer:
+		return -1
+	case other.Newcomer && !r.Newcomer:
+		return 1
+	}
+	return cmp.Or(cmp.Compare(r.Priority, other.Priority), cmp.Compare(other.SinceMs, r.SinceMs))
+}
+
+// A Group is one channel, or several of neighbouring ranks.
+type Group struct {
+	Rank
+	// Whole is the cost of their whole ladders, and Saving how much less their lowest renditions alone cost.
+	Whole  float64 `json:"whole"`
+	Saving float64 `json:"saving"`
+}
+
+// Sum adds up the costs of some groups.
+func Sum(groups []Group) (sum Group) {
+	for _, g := range groups {
+		sum.Whole += g.Whole
+		sum.Saving += g.Saving
+	}
+	return sum
+}
+
+// Merge turns channels that are sorted by rank into few enough groups for a Report.
+func Merge(channels []Group) (groups []Group) {
+	for chunk := range slices.Chunk(channels, max((len(channels)+mostGroups-1)/mostGroups, 1)) {
+		g := Sum(chunk)
+		g.Rank = chunk[len(chunk)/2].Rank
+		groups = append(groups, g)
+	}
+	return groups
+}
+
+// A Scope says whose ladders may be trimmed.
+type Scope uint8
+
+// The scopes, from the narrowest.
+const (
+	Nobody Scope = iota
+	Newcomers
+	Everybody
+)
+
+// Covers reports whether a channel of that rank may be trimmed.
+func (s Scope) Covers(r Rank) bool { return s == Everybody || s == Newcomers && r.Newcomer }
+
+// A Report is what one gateway asks of its workers. It is never changed.
+type Report struct {
+	// Channels are sorted by rank.
+	Channels []Group `json:"channels"`
+	// Held is the mean credit that its tasks have lately held, and Busy the mean share of its workers' credit that anybody's have.
+	Held float64 `json:"held"`
+	Busy float64 `json:"busy"`
+	// Load is the share of its workers' capacity that all gateways' whole ladders would take.
+	Load float64 `json:"load"`
+	// Its segments have waited for room, unless the Scope is Nobody. It then wants ladders trimmed to a Target load.
+	Scope  Scope   `json:"scope"`
+	Target float64 `json:"target"`
+}
+
+// OthersDemand returns what other gateways' whole ladders would cost this one's workers, of whose credit they have lately held so much.
+// They may have other workers too, and are taken to go on sharing out their work as they have.
+func OthersDemand(others []Report, heldHere float64) float64 {
+	var whole, held float64
+	for _, r := range others {
+		whole += Sum(r.Channels).Whole
+		held += r.Held
+	}
+	if heldHere >= held {
+		return whole
+	}
+	return whole * heldHere / held
+}
+
+// A Pool is a gateway and those that it competes with. Each of them comes to the same figures.
+type Pool struct {
+	// Load is their mean, Scope their widest, and Target their lowest. That is infinite if none wants a trim.
+	Load, Target float64
+	Scope        Scope
+	// Channels are all of theirs. Others leaves out this gateway's, and is sorted by rank.
+	Channels, Others []Group
+}
+
+// NewPool leaves out the gateways that have other workers than this one.
+func NewPool(own Report, others []Report) Pool {
+	p, members := Pool{Load: own.Load, Target: math.Inf(1)}, 1.0
+	p.heed(own)
+	for _, r := range others {
+		if math.Abs(r.Busy-own.Busy) > mostBusyDifference {
+			continue
+		}
+		members++
+		p.Load, p.Others = p.Load+r.Load, append(p.Others, r.Channels...)
+		p.heed(r)
+	}
+	slices.SortFunc(p.Others, func(a, b Group) int { return a.Compare(b.Rank) })
+	p.Load, p.Channels = min(max(p.Load/members, own.Load/mostLoadError), own.Load*mostLoadError), slices.Concat(own.Channels, p.Others)
+	return p
+}
+
+func (p *Pool) heed(r Report) {
+	if r.Scope != Nobody {
+		p.Scope, p.Target = max(p.Scope, r.Scope), min(p.Target, r.Target)
+	}
+}
+
+// Excess returns the cost that must go for the load to fall to a target.
+func (p Pool) Excess(target float64) float64 {
+	if p.Load <= target {
+		return 0
+	}
+	return Sum(p.Channels).Whole * (1 - target/p.Load)
+}
+
+// LoadOf returns the load of the whole ladders that a scope covers, and how much of that trimming could save.
+func (p Pool) LoadOf(scope Scope) (whole, saving float64) {
+	all := Sum(p.Channels).Whole
+	for _, g := range p.Channels {
+		if scope.Covers(g.Rank) && all > 0 {
+			whole += p.Load * g.Whole / all
+			saving += p.Load * g.Saving / all
+		}
+	}
+	return whole, saving
+}
+
+// Below splits sorted groups at a rank. It returns the sum of those that give way before it, and the rest.
+func Below(groups []Group, r Rank) (sum Group, rest []Group) {
+	i, _ := slices.BinarySearchFunc(groups, r, Group.Compare)
+	return Sum(groups[:i]), groups[i:]
+}

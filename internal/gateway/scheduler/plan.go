@@ -1,0 +1,224 @@
+package scheduler
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/ration"
+)
+
+// A load is the share of the workers' capacity that ladders take. Their checks take about a tenth as much again.
+// See journal/decisions/overload/steady-full-fleet.md.
+const (
+	// New channels are admitted up to admittedLoad. Ladders stay whole up to safeLoad, so that costs may drift a little.
+	admittedLoad, safeLoad = 0.90, 0.95
+	// Past plainOverload no error in the estimates is waited out.
+	// Past deepOverload, half of the channels are trimmed.
+	plainOverload, deepOverload = 1.05, 1.4
+	// Past crowdedLoad, a burst of checks makes healthy workers lag.
+	crowdedLoad = 0.8
+
+	planEvery = 100 * time.Millisecond
+	// The fleet is short once a segment has waited this long for room. Less is the remainder of a burst.
+	shortAfter = 150 * time.Millisecond
+	// What was started by then is over after fullFor.
+	fullFor = 3 * time.Second
+	// A segment that has waited harmlessWait for room is still listed whole.
+	harmlessWait = 1200 * time.Millisecond
+	// Each second, the target load falls by targetFall of the whole load for each second that a segment has waited too long.
+	// If none waits, it rises by targetRise, and by deepTargetRise of the way back.
+	targetFall, targetRise, deepTargetRise = 0.2, 0.01, 0.15
+	// Credit is taken and given back with every segment, so it is averaged over heldMeanOf.
+	heldMeanOf = 10 * time.Second
+	// The last doubtedRoom of the capacity is admitted into only as it stays free, over doubtFor. Or every peak of a noisy estimate would admit a channel.
+	doubtedRoom, doubtFor = 0.04, 20 * time.Second
+)
+
+// A demand is what ladders take: nominal cores of the fleet, and kbit/s of the gateway's link and memory.
+type demand struct{ cores, kbps float64 }
+
+// A planner decides how much this gateway may admit, and which channels lose which renditions.
+// Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
+type planner struct {
+	cuts map[string]int
+	// Ladders are trimmed to the affordable share of their bytes.
+	affordable float64
+	wokeAt     time.Time
+	// otherGateways have reported on the first part of their fleets.
+	otherGateways []ration.Report
+}
+
+// A partPlan is the planner's state for one part of the fleet.
+type partPlan struct {
+	report ration.Report
+	// heldByOthers is the mean credit that other gateways have held, over averagedFor.
+	heldByOthers float64
+	averagedFor  time.Duration
+	// These are as in Fleet.
+	admissible, surplus float64
+	// busy says that little was free at the last plan, and trims that some gateway cuts ladders.
+	busy, trims bool
+	// noRoomAt is when a first attempt last found no room, and safeAt when the load was last safe.
+	noRoomAt, safeAt, fullSince, fullUntil time.Time
+}
+
+// overfull reports whether segments have kept waiting for longer than trimming takes to work.
+func (p *partPlan) overfull(now time.Time) bool {
+	return p.fullUntil.Sub(now) > fullFor-time.Second && now.Sub(p.fullSince) > deadlines.Gap+fullFor
+}
+
+// Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
+func (p *planner) Afford(share float64) { p.affordable = share }
+
+// ShareWith takes the latest reports of other gateways.
+func (p *planner) ShareWith(others []ration.Report) { p.otherGateways = others }
+
+func (s *Scheduler) plan() {
+	var onAir []*channel
+	for _, c := range s.channels {
+		if c.cut, c.fits = 0, false; s.now.Before(c.onAirUntil) {
+			onAir = append(onAir, c)
+		}
+	}
+	slices.SortFunc(onAir, func(a, b *channel) int { return cmp.Or(a.rank.Compare(b.rank), cmp.Compare(a.name, b.name)) })
+	for _, p := range s.parts {
+		s.planPart(p, slices.DeleteFunc(slices.Clone(onAir), func(c *channel) bool { return s.partOf(c.rateCap) != p }))
+	}
+	trimBytes(onAir, s.affordable)
+	if s.cuts = nil; !slices.ContainsFunc(onAir, func(c *channel) bool { return c.cut > 0 }) {
+		return
+	}
+	s.cuts = map[string]int{}
+	for _, c := range onAir {
+		if c.cut > 0 {
+			s.cuts[c.name] = c.cut
+		}
+	}
+}
+
+// planPart takes a part's channels in the order of their ranks.
+func (s *Scheduler) planPart(p *part, channels []*channel) {
+	var others []ration.Report
+	if p == s.parts[0] {
+		others = s.otherGateways
+	}
+	f := s.fleetOf(p)
+	p.measure(f, channels, others)
+	pool := ration.NewPool(p.report, others)
+	if f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare {
+		s.tighten(p, pool, f.Waited)
+	} else {
+		p.relax(pool)
+	}
+	pool = ration.NewPool(p.report, others)
+	p.busy, p.trims = f.Free < f.Capacity/someShare, pool.Load > pool.Target
+	trimCores(channels, pool)
+	for _, c := range channels {
+		c.fits = c.cut == 0 && (p.trims || pool.Load <= safeLoad)
+	}
+
+	if pool.Load <= safeLoad {
+		p.safeAt = s.now
+	}
+	if p.surplus = 0; s.now.Sub(p.safeAt) > fullFor {
+		p.surplus = surplusNewcomers(channels, pool)
+	}
+}
+
+// measure updates the part's load, and this gateway's share of its capacity.
+func (p *partPlan) measure(f Fleet, channels []*channel, others []ration.Report) {
+	if f.Capacity > 0 {
+		p.averageCredit(f)
+	}
+	groups := make([]ration.Group, len(channels))
+	for i, c := range channels {
+		whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
+		groups[i] = ration.Group{Rank: c.rank, Whole: whole, Saving: whole - least}
+	}
+	capacity, theirs := f.Capacity, ration.OthersDemand(others, p.heldByOthers)
+	if len(others) == 0 { // Gateways that cannot be heard may not give way.
+		capacity = max(capacity-p.heldByOthers, f.Credit)
+	}
+	if p.report.Channels, p.report.Load = ration.Merge(groups), 0; f.Capacity > 0 { // An outage is no overload.
+		p.report.Load = (ration.Sum(groups).Whole + theirs) / max(capacity, cores(1))
+	}
+
+	share, doubted := admittedLoad*capacity-theirs, doubtedRoom*capacity
+	p.admissible = min(max(p.admissible+doubted*float64(planEvery)/float64(doubtFor), share-doubted), share)
+}
+
+func (p *partPlan) averageCredit(f Fleet) {
+	p.averagedFor = min(p.averagedFor+planEvery, heldMeanOf)
+	weight := float64(planEvery) / float64(p.averagedFor)
+	p.report.Held += weight * (f.held - p.report.Held)
+	p.report.Busy += weight * (1 - f.Free/f.Capacity - p.report.Busy)
+	p.heldByOthers += weight * (f.Capacity - f.Credit - p.heldByOthers)
+}
+
+// tighten asks for a trim, or for a deeper one, because segments wait.
+func (s *Scheduler) tighten(p *part, pool ration.Pool, waited time.Duration) {
+	if s.now.After(p.fullUntil.Add(time.Second - fullFor)) {
+		p.fullSince = s.now
+	}
+	p.fullUntil = s.now.Add(fullFor)
+
+	// What waits may be only a backlog, so channels that fit are spared for a while. After a pause of this gateway's it cannot
+	// be told whether the established ones fit, since their publishers have sent them to other gateways too.
+	lasting, woken := s.now.Sub(p.fullSince) >= deadlines.Gap, s.now.Sub(s.wokeAt) < deadlines.Gap
+	newcomers, _ := pool.LoadOf(ration.Newcomers)
+	r := &p.report
+	switch {
+	case !woken && (lasting || pool.Load-newcomers > plainOverload):
+		r.Scope = ration.Everybody
+	case lasting || pool.Load > plainOverload:
+		r.Scope = max(r.Scope, ration.Newcomers)
+	}
+	if r.Scope == ration.Nobody {
+		return
+	}
+	r.Target = min(cmp.Or(r.Target, safeLoad), safeLoad)
+	if tooLong := (waited - p.bearableWait(s.now, pool.Load)).Seconds(); tooLong > 0 {
+		_, saving := pool.LoadOf(r.Scope)
+		lowered := min(r.Target, pool.Load) * (1 - targetFall*pool.Load*tooLong*planEvery.Seconds())
+		r.Target = min(max(lowered, pool.Load-saving), safeLoad)
+	}
+}
+
+// bearableWait is the longest wait for room that calls for no deeper trim. In a slight shortage a backlog is worked off slowly,
+// so that no more channels lose renditions. In a deep one, most have lost some already.
+func (p *partPlan) bearableWait(now time.Time, load float64) time.Duration {
+	switch {
+	case load > deepOverload:
+		return 0
+	case load > plainOverload && now.Sub(p.safeAt) < deadlines.Gap+fullFor:
+		return 2 * harmlessWait // The backlog is from before the trim took effect.
+	}
+	return harmlessWait
+}
+
+// relax gives renditions back while no segment waits.
+func (p *partPlan) relax(pool ration.Pool) {
+	r := &p.report
+	if r.Scope == ration.Nobody || pool.Load <= r.Target {
+		r.Scope, r.Target = ration.Nobody, 0
+		return
+	}
+	rise := targetRise + deepTargetRise*max(admittedLoad-r.Target, 0)
+	r.Target = min(r.Target+rise*planEvery.Seconds(), safeLoad)
+}
+
+// surplusNewcomers returns the cost of those of this gateway's channels that must leave for the load to be safe.
+func surplusNewcomers(channels []*channel, pool ration.Pool) (surplus float64) {
+	excess, others := pool.Excess(safeLoad), pool.Others
+	for _, c := range channels {
+		var newer ration.Group
+		newer, others = ration.Below(others, c.rank)
+		if excess -= newer.Whole; !c.rank.Newcomer || surplus >= excess {
+			break
+		}
+		surplus += c.demands[0].cores
+	}
+	return surplus
+}
