@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -103,6 +104,21 @@ func TestALowLatencyPlaylist(t *testing.T) {
 	view.Parts, view.Ended = trimmed, true
 	o.show(view)
 	require.Regexp(t, "GAP=YES\n.*\n.*\n720p/7-gap.ts\n#EXT-X-ENDLIST\n$", o.get("720p.ll.m3u8?_HLS_msn=8&_HLS_part=0").Body.String())
+}
+
+func TestAPartLastsUntilTheNextOnesFirstFrame(t *testing.T) {
+	o := newOrigin()
+	parts := o.parts(0, 6)
+	// At 25 frames a second, but part 2 has no picture, and part 3 ends off the grid.
+	for i, ticks := range []uint32{32400, 61200, 61200, 91230, 123630} {
+		parts[i].Find("720p").EndTicks = ticks
+	}
+	o.show(playlist.View{Parts: parts[:5]})
+	durations := regexp.MustCompile(`DURATION=[\d.]+`).FindAllString(o.get("720p.ll.m3u8").Body.String(), -1)
+	require.Equal(t, "0.36 0.32 0.00001 0.33366 0.36", strings.ReplaceAll(strings.Join(durations, " "), "DURATION=", ""))
+	for _, file := range []string{"720p.ll.m3u8", "240p.ll.m3u8"} {
+		require.Contains(t, o.get(file).Body.String(), "PART-HOLD-BACK=1.08\n#EXT-X-PART-INF:PART-TARGET=0.36\n")
+	}
 }
 
 func TestTheSourceIsLeftOutWhileThereAreParts(t *testing.T) {

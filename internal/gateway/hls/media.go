@@ -26,7 +26,7 @@ func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
 	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
 	b = append(b, mediaHead...)
 	if withParts {
-		b = append(b, lowLatencyHead...)
+		b = appendPartTarget(b, view)
 	}
 	b = append(b, "\n#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)

@@ -58,6 +58,21 @@ func markClip(t *testing.T, signer *proof.Signer) (*Pipeline, *transcoding, *val
 	return p, seg, source, nil
 }
 
+type partEnd struct {
+	frames int
+	ticks  uint32
+}
+
+// leadingFrames returns a stream's pictures or, if it has none, its sound.
+func leadingFrames(t *testing.T, stream []byte) []mpegts.AccessUnit {
+	info, err := mpegts.Scan(stream)
+	require.NoError(t, err)
+	if len(info.Video.Units) == 0 {
+		return info.Audio.Units
+	}
+	return info.Video.Units
+}
+
 func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 	for _, signer := range []*proof.Signer{keys.Broadcaster, nil} {
 		p, seg, source, err := markClip(t, signer)
@@ -65,7 +80,7 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 		require.Len(t, seg.Parts(), 6)
 		builtin, err := engine.New(p.Network)
 		require.NoError(t, err)
-		played := map[string][]byte{}
+		played, ends := map[string][]byte{}, map[string][]partEnd{}
 		for index, part := range seg.Parts() {
 			var outputs []*scheduler.Output
 			for _, profile := range seg.Ladder {
@@ -83,10 +98,15 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 				require.NoError(t, prooftest.PartCase{Network: p.Network.Key, Channel: "news", Position: 7, Index: index, Rendition: sealed.Name, Served: served}.Verify())
 				require.LessOrEqual(t, len(all.blobs[i].Suffix), 6*mpegts.PacketBytes)
 				played[sealed.Name] = append(played[sealed.Name], served...)
+				ends[sealed.Name] = append(ends[sealed.Name], partEnd{len(leadingFrames(t, played[sealed.Name])), sealed.EndTicks})
 			}
 		}
 		require.Len(t, played, len(seg.Ladder)+1)
 		for name, stream := range played {
+			frames := leadingFrames(t, stream)
+			for index, end := range ends[name][:5] {
+				require.EqualValues(t, frames[end.frames].DTS.Sub(frames[0].DTS), end.ticks, "the end of part %d of %s", index, name)
+			}
 			got, err := mpegts.Scan(stream)
 			require.NoError(t, err)
 			if require.Equal(t, source.Info.Audio.Frames(), got.Audio.Frames()); name != proof.AudioRendition {

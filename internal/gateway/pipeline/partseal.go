@@ -81,11 +81,21 @@ func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart)
 		packets := (&proof.PartProof{
 			Channel: chain.Channel, Delegation: chain.Delegation, Part: part.Part.Part, Receipt: origin.Receipt, Gateway: chain.Gateway, Seal: chain.Seal,
 		}).Packets()
-		sealed.Renditions = append(sealed.Renditions, playlist.PartRendition{Name: r.Name, Hash: r.Hash, Bytes: uint32(len(r.data) + len(packets))})
+		sealed.Renditions = append(sealed.Renditions, playlist.PartRendition{
+			Name: r.Name, Hash: r.Hash, Bytes: uint32(len(r.data) + len(packets)), EndTicks: t.endTicks(part, origin.Receipt),
+		})
 		sealed.blobs = append(sealed.blobs, segmentstore.Blob{Hash: sealed.Key(&sealed.Renditions[i]), Data: r.data, Suffix: packets})
 	}
 	t.parts.sealed[part.Index] = sealed
 	return sealed
+}
+
+// endTicks takes no receipt for the audio rendition.
+func (t *transcoding) endTicks(part *scheduler.Part, receipt *proof.Receipt) uint32 {
+	if receipt == nil {
+		return part.AudioEndTicks(t.Ladder[0])
+	}
+	return part.EndTicks(receipt.Job.Profile)
 }
 
 // partsOfListing returns every part of the renditions that are to be listed. It leaves out any rendition whose parts do not make it up exactly.

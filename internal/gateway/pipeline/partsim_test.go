@@ -173,7 +173,9 @@ func (s *partSim) beginPass(position proof.Position) {
 	}
 	pass.Ladder, pass.Outline = simLadder, s.outline
 	for i := range parts {
-		s.pipeline.addPart(pass.transcoding, proof.Part{Source: &proof.Source{Position: position}, Last: i == parts-1}, new(validate.Expectation))
+		input := new(validate.Expectation)
+		input.Info.Audio.Units = make([]mpegts.AccessUnit, 1) // Every source has a frame.
+		s.pipeline.addPart(pass.transcoding, proof.Part{Source: &proof.Source{Position: position}, Last: i == parts-1}, input)
 	}
 	for _, profile := range simLadder {
 		pass.outputs = append(pass.outputs, s.transcode(pass, profile))

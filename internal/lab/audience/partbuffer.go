@@ -9,7 +9,7 @@ import (
 
 // These are the rules of web/player for parts, and a test holds them to its source.
 const (
-	partLength, partTarget = time.Second / 3, 334 * time.Millisecond
+	partLength = time.Second / 3
 	// It keeps partsInHand just after a part that came on time, by the median of its last rememberedParts.
 	partsInHand     = time.Second
 	rememberedParts = 7

@@ -34,11 +34,12 @@ func TestABufferOfPartsGrowsWithItsStallsAndThenGivesPartsUp(t *testing.T) {
 }
 
 func TestPartsMustBeListedInTheirPlaces(t *testing.T) {
-	const first = "#EXT-X-PART:DURATION=0.333,URI=\"720p/7.0.ts\",INDEPENDENT=YES\n"
+	const target = "#EXT-X-PART-INF:PART-TARGET=0.334\n"
+	const first = target + "#EXT-X-PART:DURATION=0.333,URI=\"720p/7.0.ts\",INDEPENDENT=YES\n"
 	parts, err := parseParts([]byte(first+"#EXT-X-PART:DURATION=0.334,URI=\"720p/7.1.ts\",GAP=YES\n"), 7)
 	require.NoError(t, err)
 	require.Equal(t, record.Part{PartName: record.PartName{Position: 7, Index: 1}, DurationMs: 334, Gap: true}, parts[1])
-	for _, body := range []string{first + first, "#EXTINF:2,\n" + first, "#EXT-X-PART:DURATION=0.335,URI=\"720p/7.0.ts\"\n"} {
+	for _, body := range []string{first + first, "#EXTINF:2,\n" + first, target + "#EXT-X-PART:DURATION=0.335,URI=\"720p/7.0.ts\"\n"} {
 		_, err := parseParts([]byte(body), 7)
 		require.Error(t, err, body)
 	}

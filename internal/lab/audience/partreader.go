@@ -46,7 +46,11 @@ var partLine = regexp.MustCompile(`^#EXT-X-PART:DURATION=([\d.]+),URI="[^"]*/(\d
 // parseParts reads the parts of a playlist whose first segment has that position.
 func parseParts(body []byte, first proof.Position) (parts []record.Part, _ error) {
 	next := record.PartName{Position: first}
+	var target float64
 	for line := range bytes.Lines(body) {
+		if declared, ok := bytes.CutPrefix(line, []byte("#EXT-X-PART-INF:PART-TARGET=")); ok {
+			target, _ = strconv.ParseFloat(string(bytes.TrimSpace(declared)), 64) // Without one, every part is too long.
+		}
 		if bytes.HasPrefix(line, []byte("#EXTINF:")) {
 			next = record.PartName{Position: next.Position + 1}
 		}
@@ -58,8 +62,8 @@ func parseParts(body []byte, first proof.Position) (parts []record.Part, _ error
 			return nil, fmt.Errorf("line %q is not part %d of position %d", line, next.Index, next.Position)
 		}
 		seconds, err := strconv.ParseFloat(string(match[1]), 64)
-		if err != nil || seconds > partTarget.Seconds() {
-			return nil, errors.Join(err, fmt.Errorf("line %q has no duration of at most %v", line, partTarget))
+		if err != nil || seconds > target {
+			return nil, errors.Join(err, fmt.Errorf("line %q has no duration of at most %g s", line, target))
 		}
 		parts = append(parts, record.Part{PartName: next, DurationMs: uint32(math.Round(seconds * 1000)), Gap: match[4] != nil})
 		next.Index++

@@ -30,7 +30,7 @@ type Part struct {
 	// The group fills in the rest when it shows the part.
 
 	Position proof.Position
-	// DurationMs is nominal, and at most 334.
+	// DurationMs is nominal, and at most 334. It stands in where a rendition has no EndTicks.
 	DurationMs uint32
 	// Discontinuity is that of the segment's entry.
 	Discontinuity bool
@@ -45,6 +45,8 @@ type PartRendition struct {
 	Hash proof.Hash
 	// Bytes counts the media and the proof that is served after it.
 	Bytes uint32
+	// EndTicks is the time from the segment's first frame to the next part's first, at 90 kHz. It is 0 if no frame follows.
+	EndTicks uint32
 }
 
 // Find returns nil if the part is a gap in that rendition.

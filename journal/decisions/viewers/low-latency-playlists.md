@@ -15,6 +15,14 @@
 
 `tombola verify` checks every listed part, and that a segment's parts add up to it. It skips the sum where parts end in gaps, since a corrected segment differs from what was shown.
 
+## Durations must be true
+
+Parts were first declared at a nominal third of a second, so that `PART-TARGET` could be fixed. Shaka 5.3 then showed only the first part of each segment at 25 frames a second, and about half the time at 30 by RTMP.
+It places each part by the playlist. If the part's first decoding time is 1 ms from there, it resets its buffer, which drops all up to the next keyframe. The prototype's test had missed that.
+
+So a committed part has, for each rendition, the time of the next part's first frame. The gateway knows it from the source, since only that frame shows that a part is over.
+`PART-TARGET` is 0.334, or the longest recent part of any rendition, rounded up to 40 ms: 0.36 at 25 frames a second, which adds 78 ms to a stock player's delay. A fixed target for the lowest frame rate would have added a second for everyone.
+
 ## Behind nginx
 
 Each part leaves a gateway once, in public and in private. But a request that waits for another's answer looks for it only every 500 ms, which nginx 1.22 cannot be told to change.

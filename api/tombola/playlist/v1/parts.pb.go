@@ -153,6 +153,7 @@ type PartRendition struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
 	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
+	EndTicks      uint32                 `protobuf:"varint,4,opt,name=end_ticks,json=endTicks" json:"end_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +205,13 @@ func (x *PartRendition) GetHash() []byte {
 func (x *PartRendition) GetBytes() uint32 {
 	if x != nil {
 		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PartRendition) GetEndTicks() uint32 {
+	if x != nil {
+		return x.EndTicks
 	}
 	return 0
 }
@@ -392,11 +400,12 @@ const file_tombola_playlist_v1_parts_proto_rawDesc = "" +
 	"durationMs\x12$\n" +
 	"\rdiscontinuity\x18\n" +
 	" \x01(\bR\rdiscontinuity\x12\x18\n" +
-	"\aprivate\x18\v \x01(\bR\aprivate\"M\n" +
+	"\aprivate\x18\v \x01(\bR\aprivate\"j\n" +
 	"\rPartRendition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05bytes\x18\x03 \x01(\rR\x05bytes\"O\n" +
+	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x1b\n" +
+	"\tend_ticks\x18\x04 \x01(\rR\bendTicks\"O\n" +
 	"\tPartInput\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
