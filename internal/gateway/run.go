@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/process/hugepages"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/web"
@@ -58,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.gateways.Run, paceCollector,
+		g.Fleet.Run, g.gateways.Run, paceCollector, hugepages.Run,
 		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
 		func(ctx context.Context) { g.Peers.Run(ctx, g.sendAway) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
