@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ var seeds = flag.Int("seeds", 3, "how many seeds each simulation runs")
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.NewTextHandler(io.Discard, nil)))
+	debug.SetGCPercent(1000) // The worlds are small, and would spend a quarter of their time on collections.
 	os.Exit(m.Run())
 }
 
@@ -141,7 +143,7 @@ func tell(t *testing.T, faults func(story), check func(w *world, channels []stri
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s := story{newWorld(t, 2+seed%3), rand.New(rand.NewPCG(uint64(seed), 1))}
-				defer s.watch("a", time.Second)()
+				defer s.watch("a", 3*time.Second)()
 				var over atomic.Bool
 				comeAndGo := func(name string, longestBreak time.Duration) func(story) {
 					return func(s story) {

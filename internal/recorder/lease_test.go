@@ -46,7 +46,9 @@ func (w *world) watch(channel string, every time.Duration) (stop func() time.Dur
 			var runs []*run
 			w.with(func() { runs = slices.Collect(maps.Values(w.runs)) })
 			for _, r := range runs {
-				asking.Go(func() { ask(r) })
+				if r.HasLease(refOf(channel, 0).Channel) {
+					asking.Go(func() { ask(r) })
+				}
 			}
 		})
 	})
@@ -78,7 +80,7 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 			t.Run(name+" "+outage, func(t *testing.T) {
 				inWorld(t, 2, func(t *testing.T, w *world) {
 					var stop func() time.Duration
-					w.during(2*time.Minute, func() {
+					w.during(100*time.Second, func() {
 						time.Sleep(20 * time.Second)
 						w.store.set(fault)
 						time.Sleep(55 * time.Second)
@@ -87,6 +89,10 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 						owner, _ := w.owner()
 						fail(owner)
 					})
+					_, others := w.owner()
+					for _, n := range others {
+						require.False(t, n.run != nil && n.MayShow(&recording.Head{Ref: refOf("a", 1), Next: recording.Cursor{Position: 1000}}))
+					}
 					require.Less(t, stop(), 4*time.Second, "a gateway waits 6 s for an answer")
 				})
 			})

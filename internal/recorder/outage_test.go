@@ -50,29 +50,36 @@ func TestEveryDiskMayBeLostInTurnDuringOneOutageOfTheStore(t *testing.T) {
 }
 
 func TestALiveRecordingIsServedWhileTheStoreIsDownAndItsOwnerFails(t *testing.T) {
-	for name, fail := range map[string]func(owner, backup *node){
-		"it restarts":                    func(owner, _ *node) { owner.kill(); owner.start() },
-		"it restarts with an empty disk": func(owner, _ *node) { owner.kill(); owner.wipe(); owner.start() },
-		"it restarts alone":              func(owner, backup *node) { backup.kill(); owner.kill(); owner.start() },
-		"it dies":                        func(owner, _ *node) { owner.kill() },
-	} {
-		for outage, fault := range map[string]storeFault{"down": {down: true}, "hung": {hung: true}} {
-			t.Run(name+"/"+outage, func(t *testing.T) {
-				inWorld(t, 2, func(t *testing.T, w *world) {
-					w.during(11*time.Minute, func() {
-						time.Sleep(9 * time.Minute) // A page is full.
-						w.store.set(fault)
-						time.Sleep(time.Minute)
-						owner, others := w.owner()
-						fail(owner, others[0])
-						time.Sleep(11 * time.Second)
-						owner, _ = w.owner()
-						require.Len(t, w.readUnstored(owner), 10*30+5)
-						w.store.set(storeFault{})
-					})
-					w.requireWhole("a")
+	faults := []struct {
+		name string
+		fail func(owner, backup *node)
+	}{
+		{"it dies", func(owner, _ *node) { owner.kill() }},
+		{"it restarts alone", func(owner, backup *node) { backup.kill(); owner.start() }},
+		{"both restart", func(owner, backup *node) { owner.kill(); owner.start(); backup.start() }},
+		{"it restarts with an empty disk", func(owner, _ *node) { owner.kill(); owner.wipe(); owner.start() }},
+	}
+	for name, outage := range map[string]storeFault{"down": {down: true}, "hung": {hung: true}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(t *testing.T, w *world) {
+				w.during(12*time.Minute, func() {
+					time.Sleep(9 * time.Minute) // A page is full.
+					w.store.set(outage)
+					time.Sleep(time.Minute + time.Second)
+					first, others := w.owner()
+					for i, f := range faults {
+						t.Log(f.name)
+						next := time.After(12 * time.Second)
+						f.fail(first, others[0])
+						time.Sleep(10 * time.Second)
+						owner, _ := w.owner()
+						require.Len(t, w.readUnstored(owner), 305+6*i)
+						<-next
+					}
+					w.store.set(storeFault{})
 				})
+				w.requireWhole("a")
 			})
-		}
+		})
 	}
 }

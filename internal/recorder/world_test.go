@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sort"
 	"sync"
 	"testing"
 	"time"
@@ -201,11 +202,8 @@ func (w *world) list(name string) {
 
 // kept returns the entries that a playlist still knows.
 func (w *world) kept(c *channel) []playlist.Entry {
-	kept := c.playlist
-	for len(kept) > 0 && kept[0].Until.Add(playlist.Afterlife) <= w.clock() {
-		kept = kept[1:]
-	}
-	return kept
+	now := w.clock()
+	return c.playlist[sort.Search(len(c.playlist), func(i int) bool { return c.playlist[i].Until.Add(playlist.Afterlife) > now }):]
 }
 
 func (w *world) Active() (names []string) {
