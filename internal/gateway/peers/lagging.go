@@ -20,8 +20,8 @@ const (
 	slowWait = 500 * time.Millisecond
 	// It moves channels once that has lasted for slowFor, in which it hears whether another gateway is slow too.
 	slowFor = askEvery + 50*time.Millisecond
-	// It moves one in each moveEvery, to a gateway that is quickerBy times as quick.
-	moveEvery, quickerBy = 50 * time.Millisecond, 3
+	// It moves them to gateways that are quickerBy times as quick.
+	quickerBy = 3
 	// For laggingFor after that, it still counts as slow.
 	laggingFor = 20 * time.Second
 )
@@ -48,7 +48,7 @@ func (w *Watch) statedWait() time.Duration {
 
 // ReferIfLagging refuses a segment that has just begun, if this gateway is much slower than the one that the refusal names.
 func (w *Watch) ReferIfLagging(channel string) error {
-	url := w.survey.quicker(time.Now(), channel, w.MeanWait())
+	url := w.survey.quicker(time.Now(), channel, w.MeanWait(), w.Channels())
 	if url == "" {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (w *Watch) ReferIfLagging(channel string) error {
 }
 
 // quicker takes this gateway's mean wait, and returns the gateway that a channel should move to, or "".
-func (s *survey) quicker(now time.Time, channel string, wait time.Duration) (url string) {
+func (s *survey) quicker(now time.Time, channel string, wait time.Duration, channels int) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if wait < slowWait {
@@ -70,7 +70,7 @@ func (s *survey) quicker(now time.Time, channel string, wait time.Duration) (url
 	}
 	isQuicker := func(a answer) bool { return quickerBy*a.wait < wait }
 	cameBack := now.Sub(s.referrals[channel].at) < deadlines.SegmentLength/2 // Its sender may know no other gateway.
-	if cameBack || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < moveEvery || s.othersAreSlow(isQuicker) {
+	if cameBack || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < betweenMoves(channels) || s.othersAreSlow(isQuicker) {
 		return ""
 	}
 	// A channel that is on air needs only some headroom, however many went before it.
@@ -78,6 +78,11 @@ func (s *survey) quicker(now time.Time, channel string, wait time.Duration) (url
 		s.movedAt, s.referrals[channel] = now, referral{url, now}
 	}
 	return url
+}
+
+// betweenMoves lets 40 of a gateway's channels move in one segment's time, or half of them if that is more.
+func betweenMoves(channels int) time.Duration {
+	return deadlines.SegmentLength / time.Duration(max(40, channels/2))
 }
 
 // othersAreSlow judges by the answers since this gateway turned slow. If there are none, the trouble is its own link.

@@ -60,7 +60,7 @@ type Events struct {
 	queue    chan *report // Of values, every collection would scan them all.
 	// restored marks the ids of events that follow a restore of the ledger, which uses numbers again.
 	restored atomic.Int64
-	// told has when each account's funds were last reported.
+	// told has when each report was last made.
 	told     sync.Map
 	logLimit *rate.Limiter
 
@@ -97,13 +97,14 @@ func (e *Events) LowFunds(account string, empty bool) {
 	if empty {
 		r.Turn = playlist.FundsEmpty
 	}
-	if last, ok := e.told.Load(r); !ok || time.Since(last.(time.Time)) >= remindEvery {
-		e.told.Store(r, time.Now())
-		e.add(r)
-	}
+	e.add(r)
 }
 
 func (e *Events) add(r report) {
+	if last, ok := e.told.Load(r); ok && time.Since(last.(time.Time)) < remindEvery {
+		return
+	}
+	e.told.Store(r, time.Now())
 	slog.Info(kinds[r.Turn].name, "of", r.subject)
 	if e.endpoint.URL == "" {
 		return

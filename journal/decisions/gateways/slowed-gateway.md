@@ -31,10 +31,13 @@ At first it moved only half of the channels. I made three corrections together, 
 - It counted each move against a peer's headroom, which is the pace for new broadcasts.
 - It refused a channel only once, and some came back.
 
+It moved 20 channels a second. In `tenfold`, where a gateway has 600, that would take 30 s. It now moves up to half of them in each segment's time.
+
 ## Why it does not stampede
 
 A pause of the ledger makes every gateway slow at once. So a gateway waits 300 ms, in which it asks one other, and stays if most of those that it has heard since are slow too. It moves nothing to a gateway with no headroom, so a network that is full moves nothing.
 
 ## What remains
 
-Segments that were already at the gateway can still be lost, since their publishers wait for it. Viewers who read through it keep its link full. An encoder that connects straight to a gateway cannot move; one at an ingest process can.
+Segments that were already at the gateway can still be lost, since a gateway that is alive keeps the positions that it has paid for, even while another has the segment and waits. That was the usual cause of a loss in `tenfold`.
+Giving those up would have the fund pay for a second purchase, whenever a tenant could make a gateway slow. I did not try it. Viewers who read through it keep its link full. An encoder that connects straight to a gateway cannot move; one at an ingest process can.

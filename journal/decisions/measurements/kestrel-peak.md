@@ -7,3 +7,31 @@ But one machine cannot move the 200 Gbit/s that 6,000 channels of 6 Mbit/s need,
 
 1. Is every segment whole at that size, through the loss of a gateway, the ledger's leader and the largest operator? If not, what gives way first?
 2. If so, do 60,000 small channels cost no more for each job than 6,000? Their gateways alone need about 120 cores.
+
+## The machines
+
+Virtual machines of AMD EPYC on shared hosts, with a round trip of 2 ms at best. Each run had new ones. Their traffic crosses a tunnel that uses their own cores, and each gateway's machine also plays its share of the workers, publishers and viewers.
+At real sizes a machine of 4 cores moved 1.35 Gbit/s each way, with 2.5 cores busy, of which 0.6 were the gateway's. Workers were simulated. Every figure is one run of 120 s, and every audit was clean.
+
+## Results
+
+| | Build | Incomplete | Of which gaps | p50, p99, p99.9, ms | Cores: gateways; ledger | Cores stolen from a machine: median; most |
+|---|---|---|---|---|---|---|
+| A tenth of `kestrel-peak`, on 20 machines | `ec72f97d` | 0 of 36,000 | 0 | 60, 278, 772 | 6.8; 1.5 | |
+| `kestrel-peak`, on 155 | `ec72f97d` | 858 of 360,000 | 171 | 106, 1,280, ∞ | 92; 3.6 | 0.19; 1.1 |
+| The same, once [a slowed gateway moves its channels](../gateways/slowed-gateway.md) | `9197bf6c` | 22 | 2 | 96, 555, 1,720 | 87; 3.7 | 0.15; 1.7 |
+| `tenfold`, on 100 machines of 6 cores and 5 of 8 | `b8a776a6` | 86 of 3,600,000 | 50 | 140, 866, 3,110 | 121; 11.3 | 0.16; 2.0 |
+
+The third row also has [other work on the tail](../scheduling/tail.md), and other machines, so the whole gain is not that one change's. I ran `tenfold` before `kestrel-peak` was whole, since what remained had nothing to do with the number of channels.
+
+**The ledger is no longer the limit.** Its busiest node sent 50 Mbit/s, where the release's sent 1,206. A cheat took 2.5 to 4 calls to convict, where it took 34,000. Ten times the channels cost the ledger three times the CPU, and a job cost gateways 1.01 ms.
+
+**What gives way is the slowest machine.** Almost every loss was at a gateway whose host was taking a quarter of a core or more, or in the channels that it held. The first run had eight such gateways, and the second three.
+The median wait is 47 ms of listing and 26 of transcoding. Near p99, listing is 336 ms of 577: the copy and the commit queue behind media in the tunnel. So these machines cannot show the target of 450 ms at p99.9. A tenth of the load on them gave 562 when calm.
+
+## Also found
+
+- A pause of the ledger's first node [brought all groups to the second](../ledger/spread-by-cpu.md#two-corrections). Mended, and the next run moved only the money group.
+- Each gateway reported each conviction about six times, since the worker's record goes on changing while its bond is held. The ledger made one event of them. A gateway now reports it once.
+- The refusals in the warm-up are admission's pace for the link. All channels start within 2 s, and a gateway lets them in by steps of 5 s, as its copies stay quick. The last were in after about 30 s.
+- With 150 gateways and no channel yet, the playlist groups went from the first node to their own and back every 6 s. That stopped with the first load. Probably the node was full while they all connected, and took an idle group's rate for too much. Not mended.
