@@ -75,7 +75,7 @@ func (h *Host) readRecording(ctx context.Context, store *recording.Store, ref re
 	if err != nil {
 		return err
 	}
-	unsigned := head.Manifest.Verify(h.run.Network)
+	unsigned, number := head.Manifest.Verify(h.run.Network), 0
 	for page := range head.Pages {
 		entries, err := store.Page(ctx, head, page)
 		if err != nil {
@@ -89,7 +89,13 @@ func (h *Host) readRecording(ctx context.Context, store *recording.Store, ref re
 			if flaw := errors.Join(unsigned, h.hashEntry(ctx, store, ref, &entry, e.Hashes)); flaw != nil {
 				e.Flaw = flaw.Error()
 			}
+			for i, rung := range h.run.Ladder {
+				if head.Manifest.IsWithdrawn(number, proof.RenditionName(rung.Name)) {
+					e.Withdrawn |= 1 << i
+				}
+			}
 			h.record.Write(e)
+			number++
 		}
 	}
 	return nil

@@ -101,5 +101,10 @@ func (c *channel) checkWithdrawn(s *slot) {
 		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) {
 			c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(seen), at(r.reply.At), at(seen.askedFor))
 		}
+		for _, e := range c.recorded {
+			if e.Position == s.position && c.breaks(wrongWithdrawn, e.Hashes[r.Rendition] == seen.Hash && e.Withdrawn&(1<<r.Rendition) == 0) {
+				c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which recording %d still has", c.describeEntry(seen), at(r.reply.At), e.Recording)
+			}
+		}
 	}
 }

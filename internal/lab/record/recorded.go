@@ -19,6 +19,8 @@ type Recorded struct {
 	Hashes []proof.Hash
 	// Flaw says why its proof, or its recording's manifest, does not verify.
 	Flaw string
+	// Withdrawn has a bit for each rendition that the recording no longer serves, from the lowest bit.
+	Withdrawn uint32
 }
 
 // Fields implements canon.Value.
@@ -32,4 +34,5 @@ func (e *Recorded) Fields(c *canon.Codec) {
 	c.Bool(&e.Lost)
 	canon.List(c, &e.Hashes, 2*proof.MaxRenditions)
 	c.String(&e.Flaw)
+	canon.U32(c, &e.Withdrawn)
 }
