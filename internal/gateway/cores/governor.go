@@ -70,7 +70,7 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer echo.Close()
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
-	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), clock: pause.NewClock(2 * sampleEvery), Use: g.Use()}
+	p, last := steering{plan: plan{cores: most, most: most}}, sample{at: time.Now(), cpu: CPUTime(), clock: pause.NewClock(2 * sampleEvery), Use: g.Use()}
 	last.spare, _ = spareTime()
 	measured := last
 	pace.Repeat(ctx, sampleEvery, func() {
@@ -85,8 +85,7 @@ func (g *Governor) Run(ctx context.Context) error {
 			measured = s
 		}
 		g.last.Store(&s)
-		p.observe(s.at.Sub(last.at), s.cpu-last.cpu, s.lag)
-		runtime.GOMAXPROCS(p.cores)
+		p.steer(s.at.Sub(last.at), s.cpu-last.cpu, s.lag)
 		last = s
 	})
 	return nil

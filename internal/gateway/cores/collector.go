@@ -1,0 +1,77 @@
+package cores
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+// While the garbage collector marks, each goroutine that allocates must first help it. A gateway has thousands, so
+// marking takes a core or two more at once, however early it starts. Cores that are fitted to the load have no room for
+// that, and their number cannot change until it is over. So the governor starts each collection itself, just before the
+// runtime would, on more cores. See journal/decisions/gateways/cores-for-the-collector.md.
+
+const (
+	// collectAt is a share of what the heap may grow by. The runtime usually waits for 0.9 to 0.95, by a count that runs ahead of this one.
+	collectAt = 0.8
+	// A collection doubles the cores, and adds at least leastExtra.
+	leastExtra = 2
+)
+
+// A heap has the bytes that were live at the last collection, those that are allocated now, and those by which the next should end.
+type heap struct{ live, allocated, goal float64 }
+
+func readHeap() heap {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	return heap{float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()), float64(samples[2].Value.Uint64())}
+}
+
+// dueAfter reports whether a collection will be due by the next sample, if the heap grows as it has since the last.
+func (h heap) dueAfter(last heap) bool {
+	growth := h.allocated - last.allocated
+	// Just after a collection, garbage that is not yet swept still counts as allocated.
+	swept := h.live == last.live && growth > 0
+	return swept && h.allocated+growth-h.live >= collectAt*(h.goal-h.live)
+}
+
+// A steering applies a plan to the runtime.
+type steering struct {
+	plan
+	heap heap
+	// collection is nil unless one has been started, and has not been seen to end.
+	collection <-chan struct{}
+}
+
+// steer takes a sample, as plan.observe does. One that overlaps a collection says nothing about the load.
+func (s *steering) steer(span, cpu, lag time.Duration) {
+	if s.collection != nil {
+		select {
+		case <-s.collection:
+			s.collection = nil
+			runtime.GOMAXPROCS(s.cores)
+		default:
+		}
+		return
+	}
+	s.observe(span, cpu, lag)
+	last := s.heap
+	if s.heap = readHeap(); s.cores < s.most && s.heap.dueAfter(last) {
+		s.collect()
+	} else {
+		runtime.GOMAXPROCS(s.cores)
+	}
+}
+
+// collect adds cores, and starts a collection on them.
+func (s *steering) collect() {
+	runtime.GOMAXPROCS(min(s.cores+max(s.cores, leastExtra), s.most))
+	done, live := make(chan struct{}), s.heap.live
+	s.collection = done
+	go func() {
+		defer close(done)
+		if readHeap().live == live { // If the runtime had begun its own, the change of cores has waited for its end.
+			runtime.GC()
+		}
+	}()
+}
