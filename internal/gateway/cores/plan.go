@@ -18,8 +18,8 @@ const (
 	behind, crowded = 10 * time.Millisecond, 0.28
 	// On two cores, each hand-over between goroutines wakes a thread. One saves 8 to 13%, and segments wait no longer. See journal/decisions/gateways/gateway-wakings.md.
 	fewest = 1
-	// After settleFor with no doubling, the cores become as few as leave each of them this busy, with room for the collector's bursts.
-	comfortable, collector, settleFor = 0.6, 0.15, 3 * time.Second
+	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
+	comfortable, settleFor = 0.6, 3 * time.Second
 )
 
 // A plan decides from samples alone.
@@ -39,7 +39,7 @@ func (p *plan) observe(span, cpu, lag time.Duration) {
 	case min(lag, p.lag) > behind:
 		p.decide(max(int(math.Round(used/crowded)), p.cores-1, fewest+1))
 	case p.span >= settleFor:
-		p.decide(int(math.Ceil((p.cpu.Seconds()/p.span.Seconds() + collector) / comfortable)))
+		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
 	}
 	p.lag = lag
 }
