@@ -33,7 +33,7 @@ func (s *Scheduler) crawls(a *attempt) bool {
 		return false
 	}
 	seg, w := a.seg, a.worker
-	hedgeHelps := seg.halfIn() && !seg.nearlyIn()
+	hedgeHelps := seg.halfIn() && !seg.nearlyIn() && s.mayHedge(a.tasks[0].job)
 	excused := a.chunks[a.finished-crawlChunks].sentAt.Before(s.laggedAt) || s.partOfWorker(w).busy || w.booked()
 	return a.lags() || hedgeHelps && !excused
 }
