@@ -26,12 +26,12 @@ The third row also has [other work on the tail](../scheduling/tail.md), and othe
 
 **The ledger is no longer the limit.** Its busiest node sent 50 Mbit/s, where the release's sent 1,206. A cheat took 2.5 to 4 calls to convict, where it took 34,000. Ten times the channels cost the ledger three times the CPU, and a job cost gateways 1.01 ms.
 
-**What gives way is the slowest machine.** Almost every loss was at a gateway whose host was taking a quarter of a core or more, or in the channels that it held. The first run had eight such gateways, and the second three.
+**What gives way is the slowest machine.** Almost every loss was at a gateway whose host was taking a fifth of a core or more, or in the channels that it held. The first run had eight such gateways, and the second four.
 The median wait is 47 ms of listing and 26 of transcoding. Near p99, listing is 336 ms of 577: the copy and the commit queue behind media in the tunnel. So these machines cannot show the target of 450 ms at p99.9. A tenth of the load on them gave 562 when calm.
 
 ## Also found
 
 - A pause of the ledger's first node [brought all groups to the second](../ledger/spread-by-cpu.md#two-corrections). Mended, and the next run moved only the money group.
-- Each gateway reported each conviction about six times, since the worker's record goes on changing while its bond is held. The ledger made one event of them. A gateway now reports it once.
+- Each gateway reported each conviction about six times, since the worker's record goes on changing while its bond is held. The ledger made one event of them. A gateway now reports it at most once a minute.
 - The refusals in the warm-up are admission's pace for the link. All channels start within 2 s, and a gateway lets them in by steps of 5 s, as its copies stay quick. The last were in after about 30 s.
 - With 150 gateways and no channel yet, the playlist groups went from the first node to their own and back every 6 s. That stopped with the first load. Probably the node was full while they all connected, and took an idle group's rate for too much. Not mended.
