@@ -62,12 +62,20 @@ func run(ctx context.Context, o options) error {
 		servers = append(servers, s)
 	}
 
+	viewers, err := startBrowsers(ctx, servers)
+	for _, v := range viewers {
+		defer v.close()
+	}
+	if err != nil {
+		return err
+	}
+
 	ctx, cancel := context.WithCancelCause(ctx)
 	filmed := make(chan struct{})
 	go func() { cancel(film(ctx, o, servers)); close(filmed) }()
 	defer func() { cancel(nil); <-filmed }()
 
-	results, err := watch(ctx, o, servers)
+	results, err := watch(ctx, o, viewers)
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	} else if err != nil {

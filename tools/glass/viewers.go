@@ -18,29 +18,41 @@ import (
 
 // A viewer is a browser that shows one player.
 type viewer struct {
-	server, player string
-	tab            context.Context
+	server *server
+	player player
+	tab    context.Context
+	close  context.CancelFunc
+}
+
+// startBrowsers comes before the camera, because a browser that starts takes the CPU from workers for seconds.
+// The caller closes the viewers, even after an error.
+func startBrowsers(ctx context.Context, servers []*server) (viewers []viewer, _ error) {
+	for _, s := range servers {
+		for _, p := range s.players {
+			tab, closeBrowser := newBrowser(ctx)
+			viewers = append(viewers, viewer{s, p, tab, closeBrowser})
+			if err := chromedp.Do(tab, chromedp.EmulateViewport(640, 480)); err != nil {
+				return viewers, err
+			}
+		}
+	}
+	return viewers, nil
 }
 
 // watch opens every player, and measures them all over the same time.
-func watch(ctx context.Context, o options, servers []*server) ([]result, error) {
+func watch(ctx context.Context, o options, viewers []viewer) ([]result, error) {
 	pages := httptest.NewServer(http.FileServer(http.Dir("web")))
 	defer pages.Close()
 	// Viewers join a playlist that is full. A stock player's delay depends on where in a segment it joins, so that is left to chance.
-	pace.Sleep(ctx, 14*time.Second+rand.N(2*time.Second))
-	var viewers []viewer
-	for _, s := range servers {
-		if err := s.await(ctx, s.hasPlaylist); err != nil {
+	pace.Sleep(ctx, 12*time.Second)
+	for _, v := range viewers {
+		if err := v.server.await(ctx, v.server.hasPlaylist); err != nil {
 			return nil, err
 		}
-		for _, p := range s.players {
-			query := url.Values{"playlist": {s.playlistURL}, "buffer": {fmt.Sprint(p.bufferSeconds)}}
-			tab, closeBrowser := newBrowser(ctx)
-			defer closeBrowser()
-			if err := observe(tab, cmp.Or(p.pageURL, pages.URL+"/glass/?"+query.Encode())); err != nil {
-				return nil, err
-			}
-			viewers = append(viewers, viewer{s.name, p.name, tab})
+		pace.Sleep(ctx, 2*time.Second+rand.N(2*time.Second))
+		query := url.Values{"playlist": {v.server.playlistURL}, "buffer": {fmt.Sprint(v.player.bufferSeconds)}}
+		if err := observe(v.tab, cmp.Or(v.player.pageURL, pages.URL+"/glass/?"+query.Encode())); err != nil {
+			return nil, err
 		}
 	}
 
@@ -52,7 +64,7 @@ func watch(ctx context.Context, o options, servers []*server) ([]result, error) 
 		if err != nil {
 			return nil, err
 		}
-		results = append(results, result{v.server, v.player, measure(frames, from, from.Add(o.duration))})
+		results = append(results, result{v.server.name, v.player.name, measure(frames, from, from.Add(o.duration))})
 	}
 	return results, nil
 }
@@ -85,7 +97,7 @@ func observe(tab context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	if err := chromedp.Do(tab, chromedp.EmulateViewport(640, 480), chromedp.Navigate(address)); err != nil {
+	if err := chromedp.Do(tab, chromedp.Navigate(address)); err != nil {
 		return fmt.Errorf("opening %s: %w", address, err)
 	}
 	_, err = chromedp.Run(tab, chromedp.Evaluate[bool](string(script)+"true"))
