@@ -18,7 +18,7 @@ import (
 func (n *network) watchEdited(c channel, edit func(playlist []byte) []byte) string {
 	proxy := proxyTo(n.t, n.Gateways[0].URL())
 	proxy.ModifyResponse = func(answer *http.Response) error {
-		if answer.StatusCode != http.StatusOK || !strings.HasSuffix(answer.Request.URL.Path, "p.m3u8") {
+		if answer.StatusCode != http.StatusOK || !strings.HasSuffix(answer.Request.URL.Path, "p.ll.m3u8") {
 			return nil
 		}
 		defer answer.Body.Close()

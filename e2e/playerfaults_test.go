@@ -101,7 +101,7 @@ func TestPlayerSaysWhyNothingPlaysAndGoesBackToLive(t *testing.T) {
 func emptyPlaylists(t *testing.T, gateway string) string {
 	proxy := proxyTo(t, gateway)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasSuffix(r.URL.Path, "p.m3u8") {
+		if strings.HasSuffix(r.URL.Path, "p.ll.m3u8") {
 			fmt.Fprint(w, "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:7\n")
 		} else {
 			proxy.ServeHTTP(w, r)

@@ -69,9 +69,9 @@ type platformPage struct {
 
 // A viewing is what has happened since the page was told to watch. Played is the seconds since the last jump.
 type viewing struct {
-	Verified, Forbidden, Buffered int
-	Played                        float64
-	Refusals, States, Errors      []string
+	Verified, Parts, Forbidden, Buffered int
+	Played, BufferedSeconds              float64
+	Refusals, States, Errors             []string
 }
 
 func (p platformPage) watch(how, key, gateway, name, token string) {
@@ -108,17 +108,25 @@ func (p platformPage) refuses(reason string) {
 
 func TestThePackageVerifiesOnAnotherOriginInChromium(t *testing.T) {
 	t.Parallel()
-	testPackage(platformPage{t, page{t, openBrowser(t, servePlatform(t))}.eval})
+	testPackage(openPlatformInChromium(t))
 }
 
 func TestThePackageVerifiesOnAnotherOriginInFirefox(t *testing.T) {
 	t.Parallel()
+	testPackage(openPlatformInFirefox(t))
+}
+
+func openPlatformInChromium(t *testing.T) platformPage {
+	return platformPage{t, page{t, openBrowser(t, servePlatform(t))}.eval}
+}
+
+func openPlatformInFirefox(t *testing.T) platformPage {
 	f := openFirefox(t, servePlatform(t))
-	testPackage(platformPage{t, func(script string) string {
+	return platformPage{t, func(script string) string {
 		var result struct{ Value string }
 		f.call("WebDriver:ExecuteScript", object{"script": fmt.Sprintf("return String(window.eval(%q))", script)}, &result)
 		return result.Value
-	}})
+	}}
 }
 
 func testPackage(p platformPage) {

@@ -20,7 +20,7 @@ func trimmingProxy(t *testing.T, gateway, rendition string, count int64) (base s
 	from.Store(1 << 32)
 	entry := regexp.MustCompile(`(#EXTINF.*\n` + rendition + `/)(\d+)-\w+`)
 	proxy.ModifyResponse = func(r *http.Response) error {
-		if !strings.HasSuffix(r.Request.URL.Path, "/"+rendition+".m3u8") {
+		if !strings.HasSuffix(r.Request.URL.Path, "/"+rendition+".ll.m3u8") {
 			return nil
 		}
 		text, err := io.ReadAll(r.Body)

@@ -33,9 +33,11 @@ var usualWindowSpec = cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2, Customiz
 type stockPlayers struct{ page }
 
 // A stockReport has the seconds of the film that a player has shown, in order, and its first fatal error.
+// Parts counts those that hls.js or Shaka has loaded.
 type stockReport struct {
 	Shown []int
 	Error string
+	Parts int
 }
 
 func openStockPlayers(t *testing.T) stockPlayers {
@@ -45,7 +47,7 @@ func openStockPlayers(t *testing.T) stockPlayers {
 	mux.Handle("/", http.FileServer(http.Dir("testdata")))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	return stockPlayers{page{t, openBrowser(t, server.URL+"/stock.html")}}
+	return stockPlayers{page{t, openBrowser(t, server.URL+"/stock.html", chromedp.IgnoreCertErrors)}}
 }
 
 func (s stockPlayers) watch(c channel) { s.eval(fmt.Sprintf("watch(%q)", c.PlaylistURL)) }
@@ -70,7 +72,11 @@ func (s stockPlayers) reach(second int) (reports map[string]stockReport) {
 
 // playFilm sends a part of a film whose brightness tells its second, in real time.
 func playFilm(t *testing.T, from int, seconds float64, output ...string) *cluster.Process {
-	film := samples.Encode(t, "film.flv", fmt.Sprintf("-f lavfi -i nullsrc=s=160x90:r=30,geq=lum=20+3*(%d+floor(T)):cb=128:cr=128 %s -t %f -c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -bf 0 -pix_fmt yuv420p", from, withSound, seconds))
+	return playFilmAt(t, 30, from, seconds, output...)
+}
+
+func playFilmAt(t *testing.T, frameRate, from int, seconds float64, output ...string) *cluster.Process {
+	film := samples.Encode(t, "film.flv", fmt.Sprintf("-f lavfi -i nullsrc=s=160x90:r=%d,geq=lum=20+3*(%d+floor(T)):cb=128:cr=128 %s -t %f -c:v libx264 -preset veryfast -g %d -sc_threshold 0 -bf 0 -pix_fmt yuv420p", frameRate, from, withSound, seconds, 2*frameRate))
 	return background(t, exec.Command("ffmpeg", append([]string{"-v", "error", "-nostdin", "-re", "-i", film, "-c", "copy"}, output...)...))
 }
 

@@ -88,6 +88,29 @@ func TestBrowserAndGoAgreeOnParts(t *testing.T) {
 	require.Equal(t, want, judge(t, cases))
 }
 
+func TestAPartMustBeOfTheSameSourceAsTheOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	good := prooftest.PartCases()[0]
+	_, p, err := proof.ParsePart(good.Served)
+	require.NoError(t, err)
+	type sequel struct {
+		prooftest.PartCase
+		Previous map[string]any `json:"previous"`
+	}
+	after := func(change func(*proof.Source)) sequel {
+		source := *p.Part.Input()
+		change(&source)
+		return sequel{good, map[string]any{"position": source.Position, "broadcast": source.Broadcast, "time": source.Time}}
+	}
+	const spliced = "the part is of another source than the last"
+	require.Equal(t, []string{"", "", spliced, spliced}, judge(t, []sequel{
+		after(func(*proof.Source) {}),
+		after(func(s *proof.Source) { s.Position--; s.Time++ }),
+		after(func(s *proof.Source) { s.Time++ }),
+		after(func(s *proof.Source) { s.Broadcast++ }),
+	}))
+}
+
 // Ed25519 libraries differ on keys and points of small order, and on encodings that are not canonical.
 func TestBrowserAndGoAgreeOnOddSignatures(t *testing.T) {
 	t.Parallel()

@@ -99,6 +99,7 @@ export class MediaBuffer {
   /** @param {Segment} segment */
   accepts(segment) {
     if (this.#closed) return false;
+    if (segment.offset) return true; // A short part may lack a track that its segment has.
     const { video, audio } = tracksOf(segment.bytes);
     return video === this.#tracks.video && audio === this.#tracks.audio;
   }
@@ -136,10 +137,10 @@ export class MediaBuffer {
   /**
    * Returns the video's time for one on another clock, if the browser has that place.
    * @param {number} time
-   * @param {(segment: Segment) => number | undefined} startOf gives a segment's start on that clock
+   * @param {(segment: Segment) => number | undefined} startOf gives the start of a segment's position on that clock
    */
   find(time, startOf) {
-    const into = (/** @type {Segment} */ segment) => time - (startOf(segment) ?? Infinity);
+    const into = (/** @type {Segment} */ segment) => time - (startOf(segment) ?? Infinity) - (segment.offset ?? 0);
     const segment = this.#segments.find((held) => into(held) >= 0 && into(held) < held.seconds);
     const fragment = this.#hls.latestLevelDetails?.fragments.find(({ sn }) => sn === segment?.number);
     if (!segment || !fragment) return undefined;
@@ -165,8 +166,10 @@ export class MediaBuffer {
     }
     const { sn } = /** @type {FragmentLoaderContext} */ (context).frag;
     const segment = this.#segments.find(({ number }) => number === sn);
-    if (segment) answer(repeatLonePicture(segment.bytes, segment.seconds).buffer);
-    else this.#fatal = true;
+    if (!segment) this.#fatal = true;
+    else if (segment.offset)
+      answer(segment.bytes.slice().buffer); // Only a keyframe can be repeated.
+    else answer(repeatLonePicture(segment.bytes, segment.seconds).buffer);
   }
 
   #publish() {

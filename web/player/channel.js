@@ -1,17 +1,25 @@
 // Each request that the player makes about a channel. Any gateway may answer it.
 /** @import { Attempt, Gateways } from "./gateways.js" */
 /** @import { Entry } from "./playlist.js" */
-/** @import { Wanted } from "./proof.js" */
+/** @import { PartVerdict, Wanted } from "./proof.js" */
 import { download, HttpError, Silence } from "./gateways.js";
 import { parseIndex, parsePlaylist } from "./playlist.js";
-import { claimOf, verifySegment } from "./proof.js";
+import { check, claimOf, verifyPart, verifySegment } from "./proof.js";
 
-/** A gateway holds index.m3u8 for up to 6 s at the start of a broadcast. */
+/** A gateway holds the index for up to 6 s at the start of a broadcast. */
 const indexWaits = { held: true, expectedMs: 500, silenceMs: 8000 };
+/** The longest usual wait for a part is for a segment's first. */
+const partWaits = { held: true, expectedMs: 650 };
 
 /**
  * How far a download has come. Its time runs from the first byte, so a dead gateway does not count as a slow link.
  * @typedef {{loaded: number, total: number, ms: number}} Progress
+ *
+ * What a blocking reload waits for: a part if one is named, and otherwise the whole segment.
+ * @typedef {{position: number, part?: number}} Awaited
+ *
+ * A part to ask for, and the last one that was verified.
+ * @typedef {{rendition: string, position: number, index: number, previous?: PartVerdict}} PartPlace
  *
  * It is called for each copy that fails its check. A recording's manifest and pages come with no `wanted`.
  * @typedef {(wanted: Wanted | undefined, error: Error) => void} OnRefused
@@ -41,7 +49,7 @@ export function orRefuse(wanted, onRefused, verify) {
  * @param {Attempt} at
  * @param {string} path
  * @param {(progress: Progress) => void} onProgress
- * @param {{silenceMs?: number}} [options]
+ * @param {Parameters<typeof download>[2]} [options]
  */
 export function downloadSegment(at, path, onProgress, options) {
   let began = 0;
@@ -56,14 +64,19 @@ export function downloadSegment(at, path, onProgress, options) {
 /** @param {unknown} error */
 export const isNoRendition = (error) => error instanceof HttpError && error.message.includes("no such rendition");
 
-/** Reports whether a blocking reload failed only because its position has not come. @param {unknown} error */
+/** Reports whether a held request failed only because its video has not come. @param {unknown} error */
 const isNotYetListed = (error) =>
   error instanceof Silence || (error instanceof HttpError && (error.status === 400 || /is late/.test(error.message)));
+
+/** Every channel has both playlists. @type {(rendition: string, withParts: boolean) => string} */
+const playlistPath = (rendition, withParts) => (withParts ? `${rendition}.ll.m3u8` : `${rendition}.m3u8`);
 
 export class Channel {
   #identity;
   #gateways;
   #onRefused;
+  /** The last video that it verified was a part, so more is due soon. */
+  #gotPart = false;
 
   /**
    * @param {{network: string, channel: string}} identity what each proof must name
@@ -78,22 +91,25 @@ export class Channel {
 
   /** @param {AbortSignal} signal */
   renditions(signal) {
-    return this.#gateways.withFailover(signal, (at) => download(at, "index.m3u8", indexWaits).then(parseIndex));
+    return this.#gateways.withFailover(signal, (at) => download(at, "index.ll.m3u8", indexWaits).then(parseIndex));
   }
 
   /**
-   * Reads a rendition's playlist. Given a position, it first waits a while for that to be listed.
+   * Reads a rendition's playlist. It first waits a while for what is awaited.
    * @param {AbortSignal} signal
    * @param {string} rendition
-   * @param {number} [awaited]
+   * @param {boolean} withParts
+   * @param {Awaited} [awaited]
    */
-  playlist(signal, rendition, awaited) {
-    const path = `${rendition}.m3u8`;
+  playlist(signal, rendition, withParts, awaited) {
+    const path = playlistPath(rendition, withParts);
     /** @param {Attempt} at */
     const read = async (at) => {
       if (awaited === undefined) return download(at, path);
+      const reload = `${path}?_HLS_msn=${awaited.position}`;
       try {
-        return await download(at, `${path}?_HLS_msn=${awaited}`, { held: true });
+        if (!withParts || awaited.part === undefined) return await download(at, reload, { held: true });
+        return await download(at, `${reload}&_HLS_part=${awaited.part}`, this.#gotPart ? partWaits : { held: true });
       } catch (error) {
         if (!isNotYetListed(error)) throw error;
         return download(at, path); // A late segment is no reason to leave a gateway. This tells it from a dead one.
@@ -106,12 +122,13 @@ export class Channel {
    * Moves to another gateway if that lists a position which the one in use lacks, as behind a cache that is stuck.
    * @param {AbortSignal} signal
    * @param {string} rendition
+   * @param {boolean} withParts
    * @param {number} position
    */
-  async lookElsewhere(signal, rendition, position) {
+  async lookElsewhere(signal, rendition, withParts, position) {
     /** @param {Attempt} at */
     const look = async (at) => {
-      const { next } = parsePlaylist(await download(at, `${rendition}.m3u8`));
+      const { next } = parsePlaylist(await download(at, playlistPath(rendition, withParts)));
       if (next <= position) throw new HttpError(404, "it lists nothing newer");
     };
     await this.#gateways.withFailover(signal, look).catch(() => {}); // Then the channel has stopped.
@@ -146,9 +163,44 @@ export class Channel {
    */
   verify(signal, rendition, position, getBytes) {
     const wanted = { ...this.#identity, position, rendition };
+    this.#gotPart = false;
     return this.#gateways.withFailover(signal, async (at) => {
       const [bytes, proof] = await Promise.all([getBytes(at), download(at, `${position}.proof`)]);
       return { bytes, verdict: orRefuse(wanted, this.#onRefused, () => verifySegment(wanted, proof, bytes)) };
+    });
+  }
+
+  /**
+   * Waits a while for a part, and returns its media only if its proof holds. It returns nothing if the part is late.
+   * @param {AbortSignal} signal
+   * @param {PartPlace} place
+   * @param {(progress: Progress) => void} onProgress
+   */
+  part(signal, place, onProgress) {
+    const path = `${place.rendition}/${place.position}.${place.index}.ts`;
+    return this.#gateways.withFailover(signal, async (at) => {
+      try {
+        return this.verifyPart(place, await downloadSegment(at, path, onProgress, partWaits));
+      } catch (error) {
+        if (!isNotYetListed(error)) throw error;
+      }
+    });
+  }
+
+  /**
+   * A restore of the ledger can use a position twice, so a part must also be of the same source as the one before it.
+   * @param {PartPlace} place
+   * @param {Uint8Array} served
+   * @returns {{bytes: Uint8Array, verdict: PartVerdict}}
+   */
+  verifyPart({ previous, ...place }, served) {
+    const wanted = { ...this.#identity, ...place };
+    this.#gotPart = true;
+    return orRefuse(wanted, this.#onRefused, () => {
+      const { media, ...verdict } = verifyPart(wanted, served);
+      const { broadcast, time } = previous?.position === place.position ? previous : verdict;
+      check(verdict.broadcast === broadcast && verdict.time === time, "the part is of another source than the last");
+      return { bytes: media, verdict };
     });
   }
 }

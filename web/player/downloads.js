@@ -51,7 +51,7 @@ export class Downloads {
         const remainingMs = (now.ms * (now.total - now.loaded)) / now.loaded;
         if (now.ms > judgeAfterMs && remainingMs > allowedMs) this.#stepDown(now);
       });
-      this.#ladder.measure(progress);
+      if (progress.loaded > 0) this.#ladder.measure(progress);
       this.#lastWasSlow = progress.ms > allowedMs;
       return segment;
     } finally {

@@ -1,13 +1,17 @@
 // Follows a channel, and hands on its verified segments in order.
 //
-// Each step reads the playlist afresh, and takes the next segment that it can.
-/** @import { Channel } from "./channel.js" */
+// Each step reads the playlist afresh, and takes the next segment that it can. If that is still being made, its parts
+// are asked for one after another, until the last or a failure.
+/** @import { Awaited, Channel, Progress } from "./channel.js" */
 /** @import { Ladder } from "./ladder.js" */
+/** @import { Slice } from "./parts.js" */
 /** @import { Entry, Playlist } from "./playlist.js" */
 /** @import { Verdict } from "./proof.js" */
 /** @import { Cause } from "./steps.js" */
+import { Arrivals } from "./arrivals.js";
 import { isNoRendition } from "./channel.js";
 import { Downloads } from "./downloads.js";
+import { OpenSegment } from "./parts.js";
 import { lastSeconds, secondsOf } from "./playlist.js";
 import { audioRendition } from "./proof.js";
 import { Steps, Undecodable } from "./steps.js";
@@ -17,22 +21,29 @@ const segmentSeconds = 2;
 export const skipAfterFailures = 3;
 /** A run of missing segments is over once none has been seen for this long. */
 const missingLastsMs = 6000;
+/** A browser shows nothing of a segment that it enters closer to its end than this many seconds. */
+export const leastShown = 0.3;
 const ladderEveryMs = 10_000;
 const lookElsewhereEveryMs = 5000;
 
 /**
  * A segment of a recording also has its place there, in entries and in seconds, and the recorder that signed for that.
- * @typedef {Verdict & {recorded?: {number: number, start: number, recorder: string, recorderKey: string}}} Verified
+ * A part has its `index`.
+ * @typedef {Verdict & {index?: number,
+ *   recorded?: {number: number, start: number, recorder: string, recorderKey: string}}} Verified
  *
+ * A part is handed on as a short segment. One with an `offset` begins so many seconds into its position, with no keyframe.
  * `continues` says that its timestamps run on from those of the segment that was handed on before it.
  * `skip` is how many of its seconds come before the place that the viewer has sought.
- * @typedef {{verdict: Verified, bytes: Uint8Array, seconds: number, continues: boolean, skip?: number}} Segment
+ * @typedef {{verdict: Verified, bytes: Uint8Array, seconds: number, continues: boolean, offset?: number, skip?: number}} Segment
  *
  * @typedef {object} Viewer
  * @property {() => {keep: number, limit: number} | undefined} liveDelay is for one who follows the live edge. When
  *   over `limit` seconds wait to be fetched, all but the last `keep` are left out.
  * @property {() => boolean} starved
  * @property {() => boolean} full
+ * @property {() => boolean} takesParts
+ * @property {(inParts: boolean) => void} onLiveEdge is told how the newest video comes
  * @property {(codecs: string) => boolean} canDecode
  * @property {(seconds: number) => void} onInterval is told how long unbroken video kept the feed waiting
  * @property {(segment: Segment) => void} onSegment
@@ -49,6 +60,11 @@ export class Feed {
   #next;
   /** @type {Verdict | undefined} the last that was handed on */
   #last;
+  /** @type {number | undefined} the last position that was handed on to its end */
+  #completed;
+  /** @type {OpenSegment | undefined} the segment at #next, if it was begun in parts */
+  #open;
+  #arrivals = new Arrivals();
   /** @type {Playlist | undefined} the last that was read */
   #playlist;
   /** When a playlist was first seen to reach as far as that one. */
@@ -69,7 +85,7 @@ export class Feed {
     this.#channel = channel;
     this.#ladder = ladder;
     this.#viewer = viewer;
-    this.#downloads = new Downloads(ladder, () => this.interrupt());
+    this.#downloads = new Downloads(ladder, () => this.#stepDown());
   }
 
   /** @param {AbortSignal} signal ends it */
@@ -83,8 +99,18 @@ export class Feed {
 
   /** Goes on from a position, or from the oldest that is listed if that has gone. @param {number} position */
   seek(position) {
-    [this.#next, this.#last, this.#failures] = [position, undefined, 0];
+    this.#startOver(position);
     this.interrupt();
+  }
+
+  /** Goes on from the start of the segment that it is at, for a viewer who has dropped their video. */
+  restartSegment() {
+    this.#open = undefined;
+    this.interrupt();
+  }
+
+  get inMidSegment() {
+    return this.#open !== undefined;
   }
 
   /** Whether the broadcast is over. */
@@ -106,12 +132,14 @@ export class Feed {
     const [playlist, next] = [this.#playlist, this.#next];
     if (!playlist || next === undefined) return 0;
     const gone = Math.max(playlist.first - next, 0) * segmentSeconds;
-    return gone + secondsOf(playlist.entries.filter(({ position }) => position >= next));
+    const listed = secondsOf(playlist.entries.filter(({ position }) => position >= next));
+    return gone + Math.max(listed - (this.#open?.seconds ?? 0), 0);
   }
 
-  /** The seconds since the newest segment was listed. */
+  /** The seconds since the newest segment was listed, or the newest part was due. */
   get age() {
-    return (performance.now() - this.#grewAt) / 1000;
+    const { dueAt } = this.#arrivals;
+    return (performance.now() - (dueAt ? dueAt + 1000 * this.backlog : this.#grewAt)) / 1000;
   }
 
   /** @returns {Cause} */
@@ -120,13 +148,14 @@ export class Feed {
     if (trouble) return trouble;
     if (this.exhausted) return "ended";
     if (this.#missing && performance.now() - this.#missing.at < missingLastsMs) return this.#missing.cause;
-    if (this.#downloads.underWay || this.backlog > 0) return this.#last ? "buffering" : "loading";
+    const downloading = this.#downloads.underWay && !this.#open; // A request for a part mostly waits for it.
+    if (downloading || this.backlog > 0) return this.#last ? "buffering" : "loading";
     if (this.#last) return "late";
     return this.#playlist ? "starting" : "loading";
   }
 
   /**
-   * Makes one step, and reports whether it got past a position.
+   * Makes one step, and reports whether it got past a position or a part.
    * @param {AbortSignal} step
    * @param {AbortSignal} life
    */
@@ -134,32 +163,62 @@ export class Feed {
     if (this.#ladder.empty) await this.#readLadder(step);
     else if (performance.now() >= this.#ladderDueAt) this.#readLadder(life).catch(() => {}); // The old one will do.
 
-    const [best, ...others] = this.#ladder.preference();
-    const mayWait = !this.#steps.failure && this.#playlist?.ended === false && this.backlog === 0;
-    const playlist = await this.#read(step, best, mayWait ? this.#next : undefined);
+    if (this.#open?.flowing) return this.#takePart(step, this.#open);
+
+    const [best, ...others] = this.#open?.previous ? [this.#open.rendition] : this.#ladder.preference();
+    const awaited = this.#awaited();
+    const playlist = await this.#read(step, best, awaited);
     if (!playlist) return false;
-    const awaited = mayWait ? playlist.entries[Number(this.#next) - playlist.first] : undefined;
-    if (awaited && !awaited.gap && !awaited.discontinuity) this.#viewer.onInterval(this.age);
+    if (awaited) this.#noteWait(playlist.entries[awaited.position - playlist.first]);
     const position = this.#place(playlist);
     const entry = playlist.entries[position - playlist.first];
-    if (!entry) {
-      if (playlist.next < position) await this.#noticeRestore(step, playlist);
-      await this.#lookElsewhere(step, best, position);
-      return false;
-    }
-    if (this.#viewer.full()) return false;
+    if (entry && (await this.#take(step, entry, best, others))) return true;
+    if (entry && !entry.open) return false;
+    if (playlist.next < position) await this.#noticeRestore(step, playlist);
+    await this.#lookElsewhere(step, best, position);
+    return false;
+  }
+
+  /** Says what the next reload waits for, if it may wait. @returns {Awaited | undefined} */
+  #awaited() {
+    const [playlist, position] = [this.#playlist, this.#next];
+    if (this.#steps.failure || !playlist || playlist.ended || position === undefined || this.hasMore) return undefined;
+    const partsStopped = playlist.entries[position - playlist.first]?.gap;
+    return { position, part: partsStopped ? undefined : (this.#open?.index ?? 0) };
+  }
+
+  /** Tells the viewer if they have had to wait for a whole segment. @param {Entry | undefined} awaited */
+  #noteWait(awaited) {
+    if (!awaited || awaited.open || awaited.gap || this.#open) return;
+    this.#viewer.onLiveEdge(false);
+    if (!awaited.discontinuity) this.#viewer.onInterval(this.age);
+  }
+
+  /**
+   * Hands on what there is of a position, and reports whether it got anywhere.
+   * @param {AbortSignal} step
+   * @param {Entry} entry
+   * @param {string} best the rendition that the entry is of
+   * @param {string[]} others
+   */
+  async #take(step, entry, best, others) {
+    if (!this.#open && this.#viewer.full()) return false;
     if (entry.discontinuity || entry.gap) this.#ladderDueAt = Math.min(this.#ladderDueAt, this.#grewAt);
 
-    const found = entry.gap ? await this.#findElsewhere(step, others, position) : { rendition: best, entry };
+    const found = entry.gap ? await this.#findElsewhere(step, others, entry) : { rendition: best, entry };
     if (!found) {
+      if (entry.open) return false; // It may yet be listed whole.
       this.#missing = { cause: "gaps", at: performance.now() };
-      this.#viewer.onGap(position);
-    } else if (this.#ladder.soundOnly && found.rendition !== audioRendition) {
+      this.#viewer.onGap(entry.position);
+    } else if (this.#ladder.soundOnly && found.rendition !== audioRendition && !this.#open) {
       this.#missing = { cause: "silent", at: performance.now() };
+    } else if (found.entry.open) {
+      if (!this.#open?.previous) this.#open = new OpenSegment(found.rendition, found.entry);
+      return found.entry.parts > this.#open.index && this.#takePart(step, this.#open);
     } else {
-      this.#handOn(found.entry, await this.#fetch(step, found.rendition, found.entry));
+      await this.#takeSegment(step, found.rendition, found.entry);
     }
-    [this.#next, this.#failures] = [position + 1, 0];
+    this.#moveTo(entry.position + 1);
     return true;
   }
 
@@ -175,13 +234,14 @@ export class Feed {
    * Returns a rendition's playlist, or nothing if the channel no longer has that rendition.
    * @param {AbortSignal} signal
    * @param {string} rendition
-   * @param {number} [awaited]
+   * @param {Awaited} [awaited]
    */
   async #read(signal, rendition, awaited) {
     try {
-      return await this.#channel.playlist(signal, rendition, awaited);
+      return await this.#channel.playlist(signal, rendition, this.#viewer.takesParts(), awaited);
     } catch (error) {
       if (!isNoRendition(error)) throw error;
+      if (this.#open?.rendition === rendition) this.#moveTo(this.#open.entry.position + 1);
       this.#ladder.remove(rendition);
       this.#ladderDueAt = 0;
     }
@@ -191,6 +251,7 @@ export class Feed {
   #place(playlist) {
     if (playlist.next !== this.#playlist?.next) this.#grewAt = performance.now();
     this.#playlist = playlist;
+    if (this.#next === undefined) this.#viewer.onLiveEdge(this.#endsInParts);
     const delay = playlist.ended ? undefined : this.#viewer.liveDelay();
     let next = this.#next ?? playlist.first;
     if (delay && (this.#next === undefined || this.backlog > delay.limit)) {
@@ -198,8 +259,24 @@ export class Feed {
     } else if (this.#failures >= skipAfterFailures && this.#viewer.starved() && next + 1 < playlist.next) {
       next++;
     }
-    this.#next = Math.max(next, playlist.first);
-    return this.#next;
+    next = Math.max(next, playlist.first);
+    if (next !== this.#next) this.#moveTo(next);
+    return next;
+  }
+
+  get #endsInParts() {
+    return !this.over && (this.#playlist?.entries.at(-1)?.parts ?? 0) > 0;
+  }
+
+  /** @param {number | undefined} position */
+  #moveTo(position) {
+    [this.#next, this.#open, this.#failures] = [position, undefined, 0];
+  }
+
+  /** @param {number | undefined} position */
+  #startOver(position) {
+    this.#moveTo(position);
+    [this.#last, this.#completed] = [undefined, undefined];
   }
 
   /**
@@ -209,12 +286,12 @@ export class Feed {
    * @param {Playlist} playlist
    */
   async #noticeRestore(signal, playlist) {
-    const newest = playlist.entries.findLast(({ gap }) => !gap);
+    const newest = playlist.entries.findLast(({ gap, open }) => !gap && !open);
     if (!newest) return;
     const time = await this.#channel.claimedTime(signal, newest.position).catch(() => undefined);
     if (time === undefined) return;
     const untimed = time === 0;
-    if (untimed || time > (this.#last?.time ?? 0)) [this.#next, this.#last] = [undefined, undefined];
+    if (untimed || time > (this.#last?.time ?? 0)) this.#startOver(undefined);
   }
 
   /**
@@ -226,17 +303,18 @@ export class Feed {
   async #lookElsewhere(signal, rendition, position) {
     if (performance.now() - Math.max(this.#grewAt, this.#lookedElsewhereAt) < lookElsewhereEveryMs) return;
     this.#lookedElsewhereAt = performance.now();
-    await this.#channel.lookElsewhere(signal, rendition, position);
+    await this.#channel.lookElsewhere(signal, rendition, this.#viewer.takesParts(), position);
   }
 
   /**
    * Returns the first of these renditions that has a position. A network that is short of workers leaves some out.
    * @param {AbortSignal} signal
    * @param {string[]} renditions
-   * @param {number} position
+   * @param {Entry} gap
    */
-  async #findElsewhere(signal, renditions, position) {
-    const playlists = await Promise.all(renditions.map((rendition) => this.#read(signal, rendition, position)));
+  async #findElsewhere(signal, renditions, { position, open }) {
+    const awaited = { position, part: open ? 0 : undefined };
+    const playlists = await Promise.all(renditions.map((rendition) => this.#read(signal, rendition, awaited)));
     for (const [i, playlist] of playlists.entries()) {
       const entry = playlist?.entries[position - playlist.first];
       if (entry && !entry.gap) return { rendition: renditions[i], entry };
@@ -244,17 +322,71 @@ export class Feed {
   }
 
   /**
+   * Hands on a listed segment, or the rest of one whose parts have stopped.
    * @param {AbortSignal} signal
    * @param {string} rendition
    * @param {Entry} entry
    */
-  async #fetch(signal, rendition, entry) {
+  async #takeSegment(signal, rendition, entry) {
+    const { position, seconds } = entry;
+    const { bytes, verdict } = await this.#fetch(signal, rendition, seconds, (onProgress) =>
+      this.#channel.segment(signal, rendition, entry, onProgress),
+    );
+    this.#arrivals.forget();
+    const slice = this.#open ? this.#open.finish(bytes, seconds) : { bytes, seconds, offset: 0 };
+    if (!slice) return;
+    this.#handOn(entry, verdict, slice);
+    this.#completed = position;
+  }
+
+  /**
+   * Hands on a segment's next part, and reports whether that came.
+   * @param {AbortSignal} signal
+   * @param {OpenSegment} open
+   */
+  async #takePart(signal, open) {
+    const { rendition, entry, index, previous } = open;
+    let downloadMs = 0;
+    open.flowing = false;
+    const part = await this.#fetch(signal, rendition, segmentSeconds, (onProgress) =>
+      this.#channel.part(signal, { rendition, position: entry.position, index, previous }, (progress) => {
+        downloadMs = progress.ms;
+        onProgress(open.progress(progress, segmentSeconds));
+      }),
+    );
+    if (!part) return false;
+    open.flowing = true;
+    const slice = open.add(part, downloadMs);
+    if (slice) {
+      this.#arrivals.note(slice.seconds);
+      this.#viewer.onLiveEdge(true);
+      this.#handOn(entry, part.verdict, slice);
+    }
+    if (part.verdict.last) {
+      this.#completed = entry.position;
+      this.#moveTo(entry.position + 1);
+    }
+    return true;
+  }
+
+  /** Ends a download that is too slow. No lower rendition can follow on from parts, so their segment is left. */
+  #stepDown() {
+    if (this.#open?.previous) this.#moveTo(this.#open.entry.position + 1);
+    this.interrupt();
+  }
+
+  /**
+   * @template T
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {number} seconds
+   * @param {(onProgress: (progress: Progress) => void) => Promise<T>} load
+   */
+  async #fetch(signal, rendition, seconds, load) {
     try {
-      const segment = await this.#downloads.measure(rendition, entry.seconds, (onProgress) =>
-        this.#channel.segment(signal, rendition, entry, onProgress),
-      );
+      const fetched = await this.#downloads.measure(rendition, seconds, load);
       signal.throwIfAborted();
-      return segment;
+      return fetched;
     } catch (error) {
       if (!signal.aborted) this.#failures++;
       throw error;
@@ -263,11 +395,19 @@ export class Feed {
 
   /**
    * @param {Entry} entry
-   * @param {{bytes: Uint8Array, verdict: Verdict}} fetched
+   * @param {Verdict} verdict
+   * @param {Slice} slice
    */
-  #handOn({ position, seconds, discontinuity }, { bytes, verdict }) {
-    const continues = !discontinuity && this.#last?.position === position - 1;
+  #handOn({ position, discontinuity }, verdict, slice) {
+    const continues = slice.offset > 0 || (!discontinuity && this.#completed === position - 1);
+    const skip = this.#last ? 0 : this.#excess(slice);
     [this.#last, this.#missing] = [verdict, undefined];
-    this.#viewer.onSegment({ verdict, bytes, seconds, continues });
+    this.#viewer.onSegment({ ...slice, verdict, continues, skip });
+  }
+
+  /** A keyframe may be seconds further back than a viewer of parts is kept, so they begin after it. @param {Slice} first */
+  #excess(first) {
+    const delay = this.#endsInParts ? this.#viewer.liveDelay() : undefined;
+    return delay ? Math.max(Math.min(this.backlog - delay.keep, first.seconds - leastShown), 0) : 0;
   }
 }

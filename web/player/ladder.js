@@ -5,8 +5,8 @@ import { audioRendition } from "./proof.js";
 
 /** Before anything has been measured, it begins low enough for a phone. */
 const firstGuessBitsPerSecond = 1_500_000;
-/** Auto leaves a fifth of the connection unused. */
-const usableShare = 0.8;
+/** Auto leaves some of the connection unused. With parts, it stands idle for seven round trips in each segment. */
+const usableShares = { segments: 0.8, parts: 0.5 };
 /** A small segment may come in one piece, which would seem infinitely fast. */
 const shortestDownloadMs = 10;
 
@@ -17,6 +17,7 @@ export class Ladder {
   #hadAudioRendition = false;
   /** The viewer's choice: a rendition's name, or "" for Auto. It counts only while the channel has it. */
   wanted = "";
+  inParts = false;
 
   /** @param {Rendition[]} renditions lowest first */
   set(renditions) {
@@ -54,7 +55,8 @@ export class Ladder {
   /** Names the renditions to try for a segment: the best, those below it, and then those above it. */
   preference() {
     const names = this.#rungs.map(({ name }) => name);
-    const fitting = this.#rungs.findLastIndex((rung) => rung.bitsPerSecond <= usableShare * this.#bitsPerSecond);
+    const usable = this.#bitsPerSecond * (this.inParts ? usableShares.parts : usableShares.segments);
+    const fitting = this.#rungs.findLastIndex((rung) => rung.bitsPerSecond <= usable);
     const best = names.includes(this.wanted) ? names.indexOf(this.wanted) : Math.max(fitting, 0);
     const order = [...names.slice(0, best + 1).reverse(), ...names.slice(best + 1)];
     const sound = this.soundOnly && this.#renditions.some(({ name }) => name === audioRendition);

@@ -1,7 +1,7 @@
-// Makes a page's own hls.js verify each segment before it plays it. It loads no hls.js itself.
+// Makes a page's own hls.js verify each segment and part before it plays it. It loads no hls.js itself.
 /** @import { FragmentLoaderContext, HlsConfig, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js" */
 /** @import { Channel } from "./channel.js" */
-/** @import { Verdict } from "./proof.js" */
+/** @import { PartVerdict, Verdict } from "./proof.js" */
 /** @import { Refused } from "./refused.js" */
 import { parseNetworkKey } from "./network-key.js";
 import { describeRefusal } from "./refused.js";
@@ -11,7 +11,7 @@ import { Source } from "./source.js";
  * @typedef {object} VerifierOptions
  * @property {string} networkKey the key that every proof must lead back to, in hex
  * @property {string} src the playlist_url of a channel, a recording or a clip, with its token if it needs one
- * @property {(verdict: Verdict) => void} [onVerified] its `time` tells live video from a replay
+ * @property {(verdict: Verdict & {index?: number}) => void} [onVerified] its `time` tells live video from a replay
  * @property {(refused: Refused) => void} [onRefused]
  */
 
@@ -21,6 +21,8 @@ export class Verifier {
   #source;
   #options;
   #base;
+  /** @type {PartVerdict | undefined} */
+  #lastPart;
 
   /** @param {VerifierOptions} options */
   constructor(options) {
@@ -84,7 +86,7 @@ export class Verifier {
         const onSuccess = (response, stats, _, details) => {
           const bytes = new Uint8Array(/** @type {ArrayBuffer} */ (response.data));
           verifier.#verify(signal, /** @type {FragmentLoaderContext} */ (context), bytes).then(
-            () => signal.aborted || callbacks.onSuccess(response, stats, context, details),
+            (data) => signal.aborted || callbacks.onSuccess({ ...response, data }, stats, context, details),
             // After a 502, hls.js tries again, and then another rendition.
             (error) => signal.aborted || callbacks.onError({ code: 502, text: error.message }, context, details, stats),
           );
@@ -103,12 +105,11 @@ export class Verifier {
       }
     }
 
-    // Only whole segments are checked, and each of these would have hls.js play something else.
+    // Either of these settings would have hls.js play bytes that have not been checked.
     return {
       pLoader: TokenLoader,
       fLoader: SegmentLoader,
       progressive: false,
-      lowLatencyMode: false,
       enableInterstitialPlayback: false,
     };
   }
@@ -120,20 +121,31 @@ export class Verifier {
   }
 
   /**
-   * A segment must be the one for its place in the playlist, whatever its URL says.
+   * Returns what may be played. A segment or part must be the one for its place in the playlist, whatever its URL says.
    * @param {AbortSignal} signal
    * @param {FragmentLoaderContext} context
    * @param {Uint8Array<ArrayBuffer>} bytes
    */
   async #verify(signal, { frag, part, url }, bytes) {
-    if (typeof frag.sn !== "number" || part || frag.encrypted) {
+    const { live, recording } = this.#source;
+    if (typeof frag.sn !== "number" || (part && !live) || frag.encrypted) {
       const error = new Error("the playlist asks for more than plain, whole segments");
       this.#options.onRefused?.(describeRefusal(undefined, error));
       throw error;
     }
     const rendition = new URL(url).pathname.split("/").at(-2) ?? "";
-    const video = this.#source.recording ?? /** @type {Channel} */ (this.#source.live);
+    if (part && live) {
+      const verified = live.verifyPart(
+        { rendition, position: frag.sn, index: part.index, previous: this.#lastPart },
+        bytes,
+      );
+      this.#lastPart = verified.verdict;
+      this.#options.onVerified?.(verified.verdict);
+      return verified.bytes.slice().buffer;
+    }
+    const video = recording ?? /** @type {Channel} */ (live);
     const { verdict } = await video.verify(signal, rendition, frag.sn, async () => bytes);
     this.#options.onVerified?.(verdict);
+    return bytes.buffer;
   }
 }

@@ -25,10 +25,8 @@ const mostAhead = 60;
 const aheadUntilPlayed = 3;
 /** A lone segment waits this long before it ends a stall. The one after it may then be as much late. */
 const headStartMs = 700;
-/** A picture that has stood still for this long is a stall, and its cause is shown. */
+/** Once a picture has stood still for this long, the cause is shown. */
 const stallMs = 700;
-/** After a stall, Chromium waits for seconds more of video than it needs. A tiny seek makes it play what it has. */
-const nudgeAfterMs = 300;
 /** A buffer is replaced once the browser has had later video for this long, and played none. */
 const stuckAfterMs = 4000;
 /** A viewer within this many seconds of a growing recording's end has no newer video to go to. */
@@ -84,6 +82,8 @@ export class Player {
   #time = 0;
   #movedAt = -Infinity;
   #stalled = true;
+  /** The picture has moved since it last ran out of video, or was sent elsewhere. */
+  #running = false;
   /** @type {number | undefined} since when the browser has had video that it does not play */
   #stuckAt;
   #nudged = false;
@@ -163,7 +163,7 @@ export class Player {
       this.#skipToNewest(this.#live);
     } else if (this.#live) {
       this.#dropVideo();
-      this.#live.interrupt();
+      this.#live.restartSegment();
     } else if (live) {
       this.#jumpTo(new Feed(live, this.#ladder, this.#viewer));
     } else if (recording) {
@@ -190,9 +190,11 @@ export class Player {
   /** @returns {Viewer} */
   get #viewer() {
     return {
-      liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.jumpAt } : undefined),
+      liveDelay: () => (this.#following ? { keep: this.#pace.delay, limit: this.#pace.longestBacklog } : undefined),
       starved: () => this.#starved,
       full: () => this.#ahead > (this.#awaitsPlay ? aheadUntilPlayed : mostAhead),
+      takesParts: () => this.#pace.takesParts,
+      onLiveEdge: (inParts) => this.#setInParts(inParts),
       canDecode,
       onInterval: (seconds) => this.#pace.noteInterval(seconds),
       onSegment: (segment) => this.#take(segment),
@@ -208,9 +210,16 @@ export class Player {
     return new RecordedFeed(recording, from, this.#ladder, this.#viewer);
   }
 
+  /** @param {boolean} inParts */
+  #setInParts(inParts) {
+    this.#pace.inParts = inParts;
+    this.#ladder.inParts = inParts;
+  }
+
   /** Lets another feed follow on from what is in hand. @param {Feed | RecordedFeed} feed */
   #switchTo(feed) {
     this.#feedLife.abort();
+    this.#setInParts(false);
     [this.#feed, this.#feedLife] = [feed, new AbortController()];
     feed.run(this.#feedLife.signal);
   }
@@ -218,7 +227,7 @@ export class Player {
   /** @param {Feed | RecordedFeed} feed */
   #jumpTo(feed) {
     this.#dropVideo();
-    [this.#onScreen, this.#stalled] = [undefined, true];
+    [this.#onScreen, this.#stalled, this.#running] = [undefined, true, false];
     this.#movedAt = Math.min(this.#movedAt, performance.now() - stallMs);
     this.#switchTo(feed);
   }
@@ -238,9 +247,9 @@ export class Player {
     return (this.#buffer?.playhead().ahead ?? 0) + secondsOf(this.#queue);
   }
 
-  /** The seconds between the picture and the live edge, which moves on until the next segment is due. @param {Feed} live */
+  /** The seconds between the picture and the live edge. @param {Feed} live */
   #lag(live) {
-    return this.#ahead + live.backlog + Math.min(live.age, this.#pace.interval);
+    return this.#ahead + live.backlog + Math.min(live.age, this.#pace.overdueAt);
   }
 
   get #atLiveEdge() {
@@ -252,7 +261,11 @@ export class Player {
   }
 
   get #starved() {
-    return !this.#paused && this.#stalled && (this.#buffer?.playhead().ahead ?? 0) < 1;
+    return this.#stalled && this.#lacksVideo;
+  }
+
+  get #lacksVideo() {
+    return !this.#paused && (this.#buffer?.playhead().ahead ?? 0) < this.#pace.rules.enough;
   }
 
   #start() {
@@ -296,9 +309,9 @@ export class Player {
     this.#watchVideo();
     this.#stayInBuffer();
     this.#unstick();
+    this.#fillBuffer();
     this.#keepPace();
     this.#keepPlace();
-    this.#fillBuffer();
     this.#observer.onStatus(this.#status());
   }
 
@@ -310,25 +323,32 @@ export class Player {
       const moved = video.currentTime - this.#time;
       if (moved < -1) this.#following = false;
       if (Math.abs(moved) > 0.02) this.#time = video.currentTime;
-      if (moved > 0.02 && !video.paused && !video.seeking) [this.#movedAt, this.#undecodable] = [now, false];
+      if (moved > 0.02 && !video.paused && !video.seeking) {
+        [this.#movedAt, this.#running, this.#undecodable] = [now, true, false];
+      }
       if (video.readyState >= video.HAVE_CURRENT_DATA || video.seeking) {
         const { segment, played } = this.#buffer.playhead();
-        this.#onScreen = { verdict: segment.verdict, played };
+        this.#onScreen = { verdict: segment.verdict, played: (segment.offset ?? 0) + played };
       }
     }
-    const stalled = video.ended || now - this.#movedAt > stallMs;
-    const began = stalled && !this.#stalled;
-    this.#stalled = stalled;
-    if (began && this.#starved && this.#atLiveEdge) this.#pace.noteStall();
+    this.#stalled = video.ended || now - this.#movedAt > stallMs;
+    if (this.#running && (video.ended || now - this.#movedAt > this.#pace.rules.stallMs)) {
+      this.#running = false;
+      if (this.#lacksVideo && this.#atLiveEdge) this.#pace.noteStall();
+    }
   }
 
-  /** Deals with a browser that has video and does not play it: first by a tiny seek, and then by a new buffer. */
+  /**
+   * Deals with a browser that has video and does not play it: first by a tiny seek, and then by a new buffer.
+   * After a stall, Chromium waits for seconds more of video than it needs.
+   */
   #unstick() {
     if (!this.#buffer) return;
     const video = this.#video;
     const { ahead, later } = this.#buffer.playhead();
-    const hasLaterSegment = later.length > 0 || this.#queue.length > 0;
-    const stuckMs = this.#timeStuck(ahead > 1 || hasLaterSegment);
+    const { enough, nudgeAfterMs } = this.#pace.rules;
+    const hasLaterSegment = later.length > (this.#pace.inParts ? 1 : 0) || this.#queue.length > 0;
+    const stuckMs = this.#timeStuck(ahead > enough || hasLaterSegment);
 
     if (this.#buffer.failed || (hasLaterSegment && stuckMs > stuckAfterMs)) {
       this.#undecodable = this.#buffer.failed && video.played.length === 0;
@@ -343,7 +363,7 @@ export class Player {
   /** Returns for how many ms the picture has stood still with video in hand. @param {boolean} hasVideo */
   #timeStuck(hasVideo) {
     const now = performance.now();
-    const still = !this.#paused && !this.#video.ended && now - this.#movedAt > nudgeAfterMs;
+    const still = !this.#paused && !this.#video.ended && now - this.#movedAt > this.#pace.rules.nudgeAfterMs;
     if (!still || !hasVideo) [this.#stuckAt, this.#nudged] = [undefined, false];
     else this.#stuckAt ??= now;
     return now - (this.#stuckAt ?? now);
@@ -378,7 +398,9 @@ export class Player {
     const queue = this.#queue;
     const lone = queue.length === 1 && !this.#feed.hasMore && !this.#feed.over;
     if (lone && this.#starved && performance.now() - this.#queuedAt < headStartMs) return;
-    if (queue.length > 0 && (!this.#buffer || this.#video.ended)) {
+    const needsBuffer = !this.#buffer || this.#video.ended;
+    while (needsBuffer && queue[0]?.offset) queue.shift(); // It must begin with a keyframe.
+    if (needsBuffer && queue.length > 0) {
       this.#dropBuffer();
       this.#buffer = new MediaBuffer(this.#video, /** @type {Segment} */ (queue.shift()));
       if (!this.#paused) this.#start();
@@ -453,7 +475,7 @@ export class Player {
     if (!this.#stalled && this.#buffer?.hasPicture === false) return this.#ladder.soundOnly ? "soundOnly" : "noPicture";
     if (!this.#stalled) return "playing";
     if (this.#undecodable) return "undecodable";
-    if (this.#ahead > 1 && !this.#video.ended) return this.#onScreen ? "buffering" : "loading";
+    if (this.#ahead > this.#pace.rules.enough && !this.#video.ended) return this.#onScreen ? "buffering" : "loading";
     return this.#feed.cause;
   }
 

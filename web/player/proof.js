@@ -24,6 +24,9 @@ export const audioRendition = "audio";
  *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string,
  *   broadcast: number}} Verdict
  *
+ * The same for a part. `sourceMs` is how much of the source had come, which for the last part is all of it.
+ * @typedef {Verdict & {index: number, last: boolean, sourceMs: number}} PartVerdict
+ *
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
  */
 
@@ -264,7 +267,7 @@ export function verifySegment(wanted, proof, segment) {
  * Does the same for one part of a segment, which carries its own proof. Only the media that it returns may be played.
  * @param {Wanted & {index: number}} wanted
  * @param {Uint8Array} served
- * @returns {Verdict & {media: Uint8Array, last: boolean}}
+ * @returns {PartVerdict & {media: Uint8Array}}
  */
 export function verifyPart(wanted, served) {
   const { media, proof } = splitPart(served);
@@ -276,7 +279,7 @@ export function verifyPart(wanted, served) {
   check(originOf(wanted, chain).receipt || isAudio, noReceipt(wanted));
   const tag = new TextEncoder().encode("tombola/part/1\0");
   const id = sum(etc.concatBytes(tag, blake3(chain.source.message), Uint8Array.of(index, Number(last))));
-  return { ...verifyOutput(wanted, chain, id, media), media, last };
+  return { ...verifyOutput(wanted, chain, id, media), media, index, last, sourceMs: chain.source.durationMs };
 }
 
 /** @param {Wanted} wanted */

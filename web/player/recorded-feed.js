@@ -5,12 +5,9 @@
 /** @import { Recording } from "./recording.js" */
 /** @import { Cause } from "./steps.js" */
 import { Downloads } from "./downloads.js";
-import { skipAfterFailures } from "./feed.js";
+import { leastShown, skipAfterFailures } from "./feed.js";
 import { audioRendition } from "./proof.js";
 import { causeOf, Steps, Undecodable } from "./steps.js";
-
-/** A browser shows nothing of a segment that it enters closer to its end than this many seconds. */
-const leastShown = 0.3;
 
 export class RecordedFeed {
   #ladder;

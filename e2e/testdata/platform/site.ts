@@ -4,14 +4,19 @@ import Hls from "hls.js";
 import { Verifier } from "tombola-player/loader";
 
 type Wanted = { key: string; gateway: string; name: string; token: string };
-type Seen = { Verified: number; Refusals: string[]; States: string[]; Errors: string[] };
+type Seen = { Verified: number; Parts: number; Refusals: string[]; States: string[]; Errors: string[] };
 type Viewer = { video: HTMLVideoElement; holder: { token: string }; close(): void };
+
+function count({ index }: { index?: number }, seen: Seen) {
+  seen.Verified++;
+  if (index !== undefined) seen.Parts++;
+}
 
 function element({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
   const player = document.createElement("tombola-player");
   player.addEventListener("tombola-state", ({ detail }) => seen.States.push(detail.state));
   player.on("refused", ({ reason }) => seen.Refusals.push(reason));
-  player.on("verified", () => seen.Verified++);
+  player.on("verified", (verdict) => count(verdict, seen));
   document.body.append(player);
   player.pause(); // It has nothing to play yet, which is no error.
   const what = name.includes(".") ? "recording" : "channel";
@@ -24,11 +29,12 @@ function element({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
 }
 
 function loader({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
-  const src = `${gateway}${token && `/t/${token}`}/${name.includes(".") ? "vod" : "hls"}/${name}/index.m3u8`;
+  const path = name.includes(".") ? `vod/${name}/index.m3u8` : `hls/${name}/index.ll.m3u8`;
+  const src = `${gateway}${token && `/t/${token}`}/${path}`;
   const verifier = new Verifier({
     networkKey: key,
     src,
-    onVerified: () => seen.Verified++,
+    onVerified: (verdict) => count(verdict, seen),
     onRefused: ({ reason }) => seen.Refusals.push(reason),
   });
   const video = Object.assign(document.createElement("video"), { muted: true, autoplay: true });
@@ -47,7 +53,7 @@ performance.setResourceTimingBufferSize(10_000);
 Object.assign(window, {
   watch(how: "element" | "loader", wanted: Wanted) {
     viewer?.close();
-    [viewer, seen] = [undefined, { Verified: 0, Refusals: [], States: [], Errors: [] }];
+    [viewer, seen] = [undefined, { Verified: 0, Parts: 0, Refusals: [], States: [], Errors: [] }];
     performance.clearResourceTimings();
     queueMicrotask(() => (viewer = { element, loader }[how](wanted, seen)));
   },
@@ -57,6 +63,8 @@ Object.assign(window, {
     const Forbidden = requests.filter(({ responseStatus }) => responseStatus === 403).length;
     const { played, buffered } = viewer?.video ?? {};
     const Played = played?.length ? played.end(played.length - 1) - played.start(played.length - 1) : 0;
-    return JSON.stringify({ ...seen, Forbidden, Played, Buffered: buffered?.length });
+    let BufferedSeconds = 0;
+    for (let i = 0; buffered && i < buffered.length; i++) BufferedSeconds += buffered.end(i) - buffered.start(i);
+    return JSON.stringify({ ...seen, Forbidden, Played, BufferedSeconds, Buffered: buffered?.length });
   },
 });

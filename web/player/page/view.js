@@ -81,7 +81,8 @@ function showPlaying(v) {
     const { recorder, recorderKey, number } = v.recorded;
     showLink("recorder", recorderKey, `${recorder} signed that proof as number ${number} of this recording.`);
   }
-  showLink("hash", v.hash, `${v.bytes.toLocaleString("en")} bytes, hashed in this browser before playing.`);
+  const ofPart = v.index === undefined ? "" : ` of part ${v.index}`;
+  showLink("hash", v.hash, `${v.bytes.toLocaleString("en")} bytes${ofPart}, hashed in this browser before playing.`);
   for (const item of element("segments").children) {
     item.ariaCurrent = item.textContent === String(v.position) ? "true" : null;
   }
@@ -106,7 +107,7 @@ function tile(position) {
 
 /** @param {Verified} v */
 export function showVerified(v) {
-  count("verified");
+  if (!v.index) count("verified");
   tile(v.position).classList.add("verified");
   tile(v.position).setAttribute("title", `${v.rendition}, verified`);
 }

@@ -1,0 +1,18 @@
+package web
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestThePlayerHedgesASilentGateway(t *testing.T) { runCases(t, "testdata/failover.js") }
+
+func TestThePlayerJoinsAndPacesParts(t *testing.T) { runCases(t, "testdata/parts.js") }
+
+func runCases(t *testing.T, script string) {
+	out, err := exec.CommandContext(t.Context(), "node", script).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	require.Contains(t, string(out), "all passed")
+}
