@@ -110,13 +110,18 @@ func (p *Pipeline) chargeForLostRace(t *transcoding, abandoned bool) v1.Book_Cha
 }
 
 func (p *Pipeline) chargeForGap(t *transcoding, err error, abandoned bool) v1.Book_Charge {
-	if abandoned || t.listing > blamedDelay || p.sleptThrough(t) {
+	if abandoned || t.listingWasSlow() || p.sleptThrough(t) {
 		return refunded
 	}
 	if (t.sentLate() || errors.Is(err, playlist.ErrFenced)) && p.calm(t) {
 		return charged
 	}
 	return flagged
+}
+
+// listingWasSlow reports whether the listing took long, and longer than the workers, who may be the tenant's own.
+func (t *transcoding) listingWasSlow() bool {
+	return t.listing > max(blamedDelay, t.times.Made.Sub(t.times.Cleared()))
 }
 
 func (t *transcoding) sentLate() bool { return !t.in.Delegated && t.age > blamedDelay && !t.reopened }

@@ -19,7 +19,7 @@ import (
 func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 	const long = blamedDelay + time.Second
 	for name, c := range map[string]struct {
-		slept, listing, age            time.Duration
+		slept, work, listing, age      time.Duration
 		abandoned, delegated, reopened bool
 		want                           v1.Book_Charge
 	}{
@@ -28,6 +28,7 @@ func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 		"the gateway could not list":                {abandoned: true, want: refunded},
 		"its sender was late in an outage":          {age: long, listing: long, want: refunded},
 		"its workers were slow":                     {listing: blamedDelay, want: flagged},
+		"its workers were slower than the ledger":   {work: 2 * long, listing: long, want: flagged},
 		"it was late inside the gateway":            {age: long, delegated: true, want: flagged},
 		"it was late because it was sent again":     {age: long, reopened: true, want: flagged},
 	} {
@@ -36,6 +37,7 @@ func TestAGapIsRepaidUnaskedOnlyIfNoTenantCanHaveMadeIt(t *testing.T) {
 			p := &Pipeline{Channels: new(status.Channels), Awake: func() time.Duration { return awake }}
 			gap := &transcoding{in: &ingest.Segment{Delegated: c.delegated}, source: new(fleet.Source), reopened: c.reopened}
 			gap.source.Ingested, gap.times.Leased, gap.age, gap.listing = time.Now(), time.Now(), c.age, c.listing
+			gap.times.Made = time.Now().Add(c.work)
 			p.Channels.Slept(time.Now(), awake)
 			time.Sleep(deadlines.Gap)
 			awake += deadlines.Gap - c.slept
