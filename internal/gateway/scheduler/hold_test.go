@@ -100,9 +100,13 @@ func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T)
 	w.dice = rand.New(lowRolls{})
 	w.until(t, func() bool { return o.done })
 	require.EqualValues(t, 1, w.Counts.PartReruns)
-	w.run(lookBackFor + segmentTime)
+	var kept int
+	w.CountLookBackMemory = func(bytes int) { kept = bytes }
+	w.run(segmentTime)
+	require.Positive(t, kept)
+	w.run(lookBackFor)
 	require.EqualValues(t, 4, w.Counts.PartReruns)
-	require.Nil(t, o.channel.previous)
+	require.Zero(t, kept)
 	require.Zero(t, w.checker.disputes)
 }
 

@@ -49,11 +49,19 @@ func (c *checker) lookBack(ch *channel, next *Segment) {
 	ch.previous = nil
 }
 
-// expireLookBack is for a channel that has ended, or gone to another gateway.
-func (c *checker) expireLookBack(ch *channel) {
-	if ch.previous != nil && c.now.Sub(ch.previous.markedAt[0]) > lookBackFor {
-		c.lookBack(ch, nil)
+// sweepLookBacks lets go of the last segment of each channel that has ended, or gone to another gateway.
+func (s *Scheduler) sweepLookBacks() {
+	kept := 0
+	for _, ch := range s.channels {
+		switch {
+		case ch.previous == nil:
+		case s.now.Sub(ch.previous.markedAt[0]) > lookBackFor:
+			s.checker.lookBack(ch, nil)
+		default:
+			kept += ch.previous.bytes()
+		}
 	}
+	s.CountLookBackMemory(kept)
 }
 
 // followedBy returns the same rendition of the next segment, or nil if that had no hold to outlast.

@@ -117,6 +117,8 @@ type Scheduler struct {
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
+	// CountLookBackMemory is told each second how many bytes are kept for look backs. It too is set before the first event.
+	CountLookBackMemory func(bytes int)
 	// Counts only ever rise.
 	Counts Counts
 }
@@ -134,7 +136,7 @@ func New(payer Payer, dice rand.Source) *Scheduler {
 	s := &Scheduler{
 		environment: environment{dice: rand.New(dice)}, hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
-		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}},
+		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}}, CountLookBackMemory: func(int) {},
 	}
 	s.pauses = pause.NewClock(ownStallAfter)
 	s.checker = checker{environment: &s.environment, dispatcher: s, counts: &s.Counts}
@@ -221,8 +223,8 @@ func (s *Scheduler) sweep() {
 		s.dropStuckDisputes(w)
 	}
 	s.checker.sweepParts()
+	s.sweepLookBacks()
 	for name, c := range s.channels {
-		s.checker.expireLookBack(c)
 		if s.now.Sub(c.onAirUntil) > time.Minute {
 			delete(s.channels, name)
 		}
