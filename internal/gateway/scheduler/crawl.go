@@ -7,7 +7,8 @@ import "time"
 
 const (
 	crawlChunks = 3
-	crawlGrace  = 40 * time.Millisecond
+	// A worker may pause a chunk for 30 ms of crawlGrace, to let a segment end.
+	crawlGrace = 70 * time.Millisecond
 )
 
 // A crawl counts an attempt's latest chunks that were each slow. The last of them was reported at reportedAt.

@@ -65,11 +65,11 @@ func TestASegmentThatEndsGoesBeforeOneThatHasJustBegun(t *testing.T) {
 		start("begun ").Write(segment.Prefix{Ms: 400})
 		ending.Close(lasting(2000))
 		time.Sleep(time.Second)
-		// One that is further on is not held back.
+		// One that is further on is held back for only 30 ms.
 		start("behind ").Write(segment.Prefix{Ms: 800})
 		start("short ").Close(lasting(200))
 		require.Equal(t, map[string]time.Duration{
-			"ending 1800": 900 * milli, "ending end": 1100 * milli, "begun 400": 1300 * milli, "short end": 2200 * milli, "behind 800": 2500 * milli,
+			"ending 1800": 900 * milli, "ending end": 1100 * milli, "begun 400": 1300 * milli, "short end": 2170 * milli, "behind 800": 2500 * milli,
 		}, watch.read())
 	})
 }

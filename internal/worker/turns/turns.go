@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// A gateway buys a segment again if it lags in its second half. So a job is paused only while it is due later than leisure,
-	// which leaves it time to catch up, and only for patience in all until it has. A worker that is behind pauses nothing.
+	// A gateway buys a segment again if it lags in its second half. So a job that is due later than leisure is paused
+	// for at most patience in all, until it has caught up. A worker that is behind pauses nothing.
 	leisure, patience = 1250 * time.Millisecond, 100 * time.Millisecond
+	// One that is due later than briefLeisure is paused for at most briefPatience. A job in parts is always due sooner.
+	briefLeisure, briefPatience = 350 * time.Millisecond, 30 * time.Millisecond
 	// A job is urgent once it has its whole source, or is due within urgentWithin.
 	urgentWithin = 150 * time.Millisecond
 	// A rerun is due after this share of its length. If it were due at once, it would stop segments that are about to end.
@@ -36,10 +38,21 @@ type Job struct {
 	pausedAt time.Time
 }
 
+// patience is how long in all the job may be paused.
+func (j *Job) patience(now time.Time) time.Duration {
+	switch dueIn := j.due.Sub(now); {
+	case dueIn > leisure:
+		return patience
+	case dueIn > briefLeisure && !j.whole:
+		return briefPatience
+	}
+	return 0
+}
+
 // Threaded returns the Cores of a job that has a thread for its decoder and for each rendition. The top one is half of a ladder's work.
 func Threaded(renditions int) float64 { return min(1+float64(renditions)/4, 2) }
 
-// A Queue runs the jobs that are due first, as many as fill the cores, and pauses those that have just begun while any is urgent.
+// A Queue runs the jobs that are due first, as many as leave a core free, and pauses the others while any is urgent.
 type Queue struct {
 	cores float64
 
@@ -105,8 +118,8 @@ func (q *Queue) change(apply func(now time.Time)) {
 		if !j.pausedAt.IsZero() {
 			j.waited, j.pausedAt = j.waited+now.Sub(j.pausedAt), time.Time{}
 		}
-		if urgent && left <= 0 && j.waited < patience && j.due.Sub(now) > leisure {
-			j.pausedAt, crowded, soonest = now, true, min(soonest, patience-j.waited)
+		if canWait := j.patience(now) - j.waited; urgent && left <= j.Cores && canWait > 0 {
+			j.pausedAt, crowded, soonest = now, true, min(soonest, canWait)
 		}
 		left, urgent = left-j.Cores, urgent || j.whole || j.due.Sub(now) <= urgentWithin
 	}

@@ -25,9 +25,9 @@ func pass(d time.Duration) {
 	synctest.Wait()
 }
 
-func TestOnlyUrgentWorkPausesOthersAndOnlyWhenTheCoresAreFull(t *testing.T) {
+func TestOnlyUrgentWorkPausesOthersAndOnlyWhenNoCoreWouldStayFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q, early, middle, ending, rerun := New(4), newJob(), newJob(), newJob(), newJob()
+		q, early, middle, ending, rerun := New(5), newJob(), newJob(), newJob(), newJob()
 		paused := func() [4]bool {
 			return [4]bool{early.paused.Load(), middle.paused.Load(), ending.paused.Load(), rerun.paused.Load()}
 		}
@@ -46,11 +46,18 @@ func TestOnlyUrgentWorkPausesOthersAndOnlyWhenTheCoresAreFull(t *testing.T) {
 	})
 }
 
-func TestAJobThatAGatewayWillSoonJudgeIsNeverPaused(t *testing.T) {
-	q, middle, ending := New(2), newJob(), newJob()
-	q.Whole(&ending.Job, 100)
-	q.Chunk(&middle.Job, 1200)
-	require.False(t, middle.paused.Load())
+func TestAJobThatAGatewayWillSoonJudgeIsPausedOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, middle, late, rerun, ending := New(2), newJob(), newJob(), newJob(), newJob()
+		q.Whole(&ending.Job, 100)
+		q.Whole(&rerun.Job, 2000)
+		q.Chunk(&middle.Job, 1200)
+		q.Chunk(&late.Job, LeftMs(2000, 0, 0, true))
+		require.True(t, middle.paused.Load())
+		require.False(t, late.paused.Load() || rerun.paused.Load())
+		pass(30 * time.Millisecond)
+		require.False(t, middle.paused.Load())
+	})
 }
 
 func TestAJobWaitsOnlySoLongInAllUntilItHasCaughtUp(t *testing.T) {

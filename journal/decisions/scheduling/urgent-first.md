@@ -108,3 +108,21 @@ Six runs on a machine of 32 cores showed nothing: all were overloaded, with p99 
 Before version 7, one thread decodes, scales and copies out 1080p60, which takes 0.9 of a core on a slow machine. `-thread_type frame -threads 2` took its median wait from 365 to 258 ms, for 1% more CPU.
 It was landed and taken back. With frame threads, 5.1 reported a lost slice in 12 of 60 runs, where one thread reports it in all. That report sets a rendition's stamp, so two honest runs gave different bytes.
 I had reasoned that the referee's search would still prevent a conviction, and had not tried a damaged source in that layout.
+
+## Brief pauses of any segment
+
+The rule above pauses only three segments in eight, and only once the cores are full. So a last chunk that takes 25 ms alone took 32 at `half-kestrel`'s median.
+Now any segment that is not due within 350 ms may be paused too, for 30 ms in all, and one core is left free meanwhile.
+
+`BenchmarkBusyWorker` on 9.0.2 and 4 cores of a shared machine, with the two rules in turn for six rounds. Each cell has p50, p90 and p99 of 109 to 155 waits, and then a rerun's median. CPU for a segment was within 2%. These trials paused from 150 and 300 ms, not 350.
+
+| Pause | Busy | The rule above | With brief pauses |
+|---|---|---|---|
+| 60 ms | 70% | 66, 154, 197; 1,228 | 59, 124, 222; 1,011 |
+| 60 ms | 70% | 84, 189, 261; 1,176 | 59, 126, 225; 893 |
+| 60 ms | 90% | 118, 227, 392; 1,336 | 182, 391, 656; 1,628 |
+| **30 ms** | 70% | 56, 107, 182; 869 | 50, 100, 178; 702 |
+| **30 ms** | 90% | 183, 471, 1,216; 1,729 | 124, 311, 482; 1,341 |
+| **30 ms** | 90% | 133, 412, 900; 1,507 | 111, 225, 304; 1,196 |
+
+Pauses of 60 ms also made gateways [hedge healthy workers](slowest-segments.md). The rule was not measured on 5.1, or on more cores.
