@@ -140,22 +140,8 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.harmfulFor = max(g.harmfulFor-ObserveEvery, 0) // A busy process's delay comes and goes.
 	}
 
-	// What has not yet shown in the readings must not take the resource far past its knee.
-	shown, usual := len(g.demands)-1-g.shows, quantile(g.delays[:], 0.5)
-	switch {
-	case g.shared:
-		g.pace = demand + max(ownShare*(r.Estimate-demand), over*one)
-	case g.exact() || r.Busy == 0:
-		g.pace = math.Inf(1)
-	default:
-		// A few large channels must not wait much longer for the next than many small ones.
-		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), r.Busy), max(1-max(mean(g.unease[shown:]), usual.Seconds()/g.calm.Seconds()), 0)
-		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
-		if busy < fullest && quiet > 0.85 {
-			step = max(step, over*one)
-		}
-		g.pace = max(r.Estimate, g.floor, g.demands[shown]+max(step, 0))
-	}
+	usual := quantile(g.delays[:], 0.5)
+	g.setPace(usual, demand, one)
 	if g.late() && demand > g.floor {
 		g.pace, g.wantedAt = max((1-leastCut)*demand, g.floor), now
 		return
@@ -167,6 +153,25 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.restoreKnownGood(now)
 	}
 	g.pace = max(g.pace, g.restoredPace(now))
+}
+
+// setPace keeps what has not yet shown in the readings from taking the resource far past its knee. usual is the median delay.
+func (g *gauge) setPace(usual time.Duration, demand, one float64) {
+	shown := len(g.demands) - 1 - g.shows
+	switch {
+	case g.shared:
+		g.pace = demand + max(ownShare*(g.Estimate-demand), over*one)
+	case g.exact() || g.Busy == 0:
+		g.pace = math.Inf(1)
+	default:
+		// A few large channels must not wait much longer for the next than many small ones.
+		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), g.Busy), max(1-max(mean(g.unease[shown:]), usual.Seconds()/g.calm.Seconds()), 0)
+		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
+		if busy < fullest && quiet > 0.85 {
+			step = max(step, over*one)
+		}
+		g.pace = max(g.Estimate, g.floor, g.demands[shown]+max(step, 0))
+	}
 }
 
 // raise lifts the limit of a resource that is calm.

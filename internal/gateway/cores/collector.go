@@ -46,12 +46,7 @@ type steering struct {
 // steer takes a sample, as plan.observe does. One that overlaps a collection says nothing about the load.
 func (s *steering) steer(span, cpu, lag time.Duration) {
 	if s.collection != nil {
-		select {
-		case <-s.collection:
-			s.collection = nil
-			runtime.GOMAXPROCS(s.cores)
-		default:
-		}
+		s.giveCoresBackIfCollected()
 		return
 	}
 	s.observe(span, cpu, lag)
@@ -74,4 +69,13 @@ func (s *steering) collect() {
 			runtime.GC()
 		}
 	}()
+}
+
+func (s *steering) giveCoresBackIfCollected() {
+	select {
+	case <-s.collection:
+		s.collection = nil
+		runtime.GOMAXPROCS(s.cores)
+	default:
+	}
 }
