@@ -30,7 +30,7 @@ func (p *Pipeline) partsObstacle(t *transcoding, first segment.Snapshot) string 
 	case !t.in.Delegated && first.Mark == nil:
 		return "its publisher signed no marks; if that goes on, upgrade it"
 	}
-	return cmp.Or(validate.PartsObstacle(t.Header, t.Ladder), p.Fleet.Load().PartsObstacle)
+	return cmp.Or(validate.PartsObstacle(t.Header, t.Ladder), p.Fleet.Load().PartsObstacle(t.Header.Channel))
 }
 
 // markParts adds the parts that a chunk finishes. The outline must have taken the chunk.

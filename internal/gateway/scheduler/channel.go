@@ -26,6 +26,7 @@ type channel struct {
 	fits       bool
 	checkUntil time.Time
 	partTimes  partTimes
+	lateChecks lateChecks
 	// previous is its last segment that is done, if that had parts and may still be looked back at.
 	previous *Segment
 }

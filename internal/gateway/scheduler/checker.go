@@ -12,7 +12,8 @@ type checker struct {
 	disputes int
 	// accused holds the workers that are party to a dispute on the ledger, from any gateway.
 	accused    map[proof.Key]bool
-	fallback   partFallback
+	fallback   PartFallback
+	reruns     awaitedReruns
 	checkTimes checkTimes
 }
 

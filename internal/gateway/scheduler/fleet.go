@@ -36,15 +36,14 @@ type Fleet struct {
 	// a final refusal rests on it, and a capacity that one dear source has lowered rises only with more work.
 	Largest             work.CPU
 	LowestRate, TopRate ticket.Rate
-	// PartsObstacle says why no segment should have parts for now, or is empty.
-	PartsObstacle string
+	PartFallback
 }
 
 // Fleet reports on the workers, and on the queue for them. Its sums are of the first part, which is the fullest.
 func (s *Scheduler) Fleet() Fleet { return s.fleetOf(s.parts[0]) }
 
 func (s *Scheduler) fleetOf(p *part) (f Fleet) {
-	f.PartsObstacle = s.checker.fallback.cause
+	f.PartFallback = s.checker.fallback
 	if f.Cuts, f.Dearer = s.cuts, s.dearer; p.top != noTop {
 		f.Watched = p.top
 	}

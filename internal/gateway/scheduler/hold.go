@@ -47,9 +47,10 @@ func (c *checker) holdFor(ch *channel) time.Duration {
 }
 
 // sweepParts is called every second.
-func (c *checker) sweepParts() {
-	c.checkTimes.hold = c.checkTimes.recent.hold()
-	c.fallback.update(c.now)
+func (s *Scheduler) sweepParts() {
+	s.checker.checkTimes.hold = s.checker.checkTimes.recent.hold()
+	s.sweepLookBacks()
+	s.updateFallback()
 }
 
 // learnPartTimes takes a segment that is done, so that no hold follows from the coin of a job whose worker has yet to sign.
@@ -57,7 +58,7 @@ func (c *checker) learnPartTimes(seg *Segment) {
 	seg.channel.partTimes.add(seg.firstTime, timedSegments)
 	c.checkTimes.recent.add(seg.checkTime, timedChecks)
 	if slices.ContainsFunc(seg.jobs, (*job).checked) {
-		c.fallback.countCheck(slices.ContainsFunc(seg.jobs, (*job).checkerWasLate))
+		seg.channel.lateChecks.count(c.now, slices.ContainsFunc(seg.jobs, (*job).checkerWasLate))
 	}
 }
 

@@ -128,19 +128,21 @@ func TestPartsWithinStopsAtTheFirstThatDiffers(t *testing.T) {
 	}
 }
 
-func TestPartsStopForAMinuteWhenOverATenthOfChecksAreLate(t *testing.T) {
-	for _, c := range []struct {
-		late, checked int
-		stop          bool
-	}{{9, 9, false}, {10, 100, false}, {11, 100, true}} {
-		w := partsWorld(t, 3)
-		for i := range c.checked {
-			w.checker.fallback.countCheck(i < c.late)
+func TestOnlyAChannelWhoseCheckersAreLateGetsWholeSegmentsForAMinute(t *testing.T) {
+	for lateCopy, stops := range []bool{false, true} {
+		w := partsWorld(t, 12)
+		for range mostLate {
+			require.Empty(t, w.Fleet().PartsObstacle("channel0"))
+			o, _ := w.streamParts(true)
+			o.hold = 100 * time.Millisecond // So that it is not hedged.
+			_, slow := w.find(o.jobs[0].tasks[lateCopy])
+			w.holdUp(t, o, slow)
+			w.run(2 * segmentTime)
 		}
-		w.run(countFor)
-		require.Equal(t, c.stop, w.Fleet().PartsObstacle != "", c)
+		require.Equal(t, stops, w.Fleet().PartsObstacle("channel0") != "")
+		require.Empty(t, w.Fleet().PartsObstacle("channel1"))
 		w.run(fallBackFor)
-		require.Empty(t, w.Fleet().PartsObstacle)
+		require.Empty(t, w.Fleet().PartsObstacle("channel0"))
 	}
 }
 
@@ -150,8 +152,8 @@ func TestPartsStopWhileNoRefereeTakesTheirReruns(t *testing.T) {
 	w.Disconnect(w.fleet[3].Worker)
 	w.checker.rerun(o.jobs[0].accepted)
 	w.run(longestRerun + 2*time.Second)
-	require.Contains(t, w.Fleet().PartsObstacle, "referees")
+	require.Contains(t, w.Fleet().PartsObstacle("channel1"), "referees")
 	w.join(Member{}, true)
 	w.run(fallBackFor + 3*time.Second)
-	require.Empty(t, w.Fleet().PartsObstacle)
+	require.Empty(t, w.Fleet().PartsObstacle("channel1"))
 }

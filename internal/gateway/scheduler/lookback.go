@@ -91,7 +91,7 @@ func (c *checker) flipSecondCoin(t *task) {
 func (c *checker) rerun(t *task) {
 	if !t.worker.Referee && !t.worker.Banned && !t.doubted && t.job.verdict == nil {
 		c.doubt(t)
-		c.fallback.awaitRerun(c.now, t)
+		c.reruns.add(c.now, t)
 		c.counts.PartReruns++
 	}
 }

@@ -1,29 +1,73 @@
 package scheduler
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 )
 
+// Whole segments show nothing of the sample, and so need no reruns. A channel falls back to them while its own checks are late,
+// and all do while referees are behind. Late checks alone never touch another channel, since the look back covers them.
+
 const (
-	// A gateway shows whole segments for fallBackFor, once more than one in mostLate of its checked segments in a
-	// countFor had a late check, and at least fewestLate did. One pause or one dead worker makes fewer than that.
-	fallBackFor, countFor = time.Minute, 30 * time.Second
-	mostLate, fewestLate  = 10, 10
-	// It does so too when a rerun has waited this long for a referee.
+	fallBackFor = time.Minute
+	// A channel falls back at a late check, if mostLate of its last eight were. One pause or one dead worker makes fewer.
+	mostLate = 4
+	// Referees are behind when a rerun has waited this long.
 	longestRerun = 15 * time.Second
 )
 
-// A partFallback turns parts off while referees would be asked for too many reruns, or do not get through them.
-// Whole segments need none, since they show nothing of the sample.
-type partFallback struct {
-	cause string
-	until time.Time
+// lateChecks has a bit for each of a channel's last checked segments, which is set if a checker was late.
+type lateChecks struct {
+	history    uint8
+	wholeUntil time.Time
+}
 
-	countedSince  time.Time
-	checked, late int
-	// reruns holds those that have no ruling.
-	reruns []awaitedRerun
+func (l *lateChecks) count(now time.Time, late bool) {
+	l.history <<= 1
+	if !late {
+		return
+	}
+	l.history |= 1
+	if bits.OnesCount8(l.history) >= mostLate {
+		l.wholeUntil = now.Add(fallBackFor)
+	}
+}
+
+// A PartFallback says which channels should have no parts for now. It is never changed.
+type PartFallback struct {
+	refereesBehind bool
+	// lateChannels is sorted.
+	lateChannels []string
+}
+
+// PartsObstacle says why a channel's next segment should have no parts, or is empty.
+func (f PartFallback) PartsObstacle(channel string) string {
+	switch _, late := slices.BinarySearch(f.lateChannels, channel); {
+	case late:
+		return "workers are too busy or too far away to check its parts in time"
+	case f.refereesBehind:
+		return "referees are absent or behind, and parts need their reruns"
+	}
+	return ""
+}
+
+// updateFallback is called every second.
+func (s *Scheduler) updateFallback() {
+	f := PartFallback{refereesBehind: s.checker.reruns.behind(s.now)}
+	for name, ch := range s.channels {
+		if s.now.Before(ch.lateChecks.wholeUntil) {
+			f.lateChannels = append(f.lateChannels, name)
+		}
+	}
+	slices.Sort(f.lateChannels)
+	s.checker.fallback = f
+}
+
+// awaitedReruns holds those that have no ruling.
+type awaitedReruns struct {
+	waiting     []awaitedRerun
+	behindUntil time.Time
 }
 
 type awaitedRerun struct {
@@ -31,34 +75,19 @@ type awaitedRerun struct {
 	since time.Time
 }
 
-func (f *partFallback) countCheck(late bool) {
-	f.checked++
-	if late {
-		f.late++
-	}
+func (a *awaitedReruns) add(now time.Time, t *task) {
+	a.waiting = append(a.waiting, awaitedRerun{t, now})
 }
 
-func (f *partFallback) awaitRerun(now time.Time, t *task) {
-	f.reruns = append(f.reruns, awaitedRerun{t, now})
-}
-
-// update is called every second.
-func (f *partFallback) update(now time.Time) {
-	if now.After(f.until) {
-		f.cause = ""
-	}
-	if now.Sub(f.countedSince) >= countFor {
-		if f.late >= fewestLate && f.late*mostLate > f.checked {
-			f.cause, f.until = "workers are too busy or too far away to check its parts in time", now.Add(fallBackFor)
-		}
-		f.countedSince, f.checked, f.late = now, 0, 0
-	}
-	f.reruns = slices.DeleteFunc(f.reruns, func(r awaitedRerun) bool { return !r.task.doubted })
-	for i, r := range f.reruns {
+// behind reports whether one has waited too long within the last fallBackFor.
+func (a *awaitedReruns) behind(now time.Time) bool {
+	a.waiting = slices.DeleteFunc(a.waiting, func(r awaitedRerun) bool { return !r.task.doubted })
+	for i, r := range a.waiting {
 		if r.task.job.mayBeProposed() {
-			f.reruns[i].since = now // It waits for the ledger, and not for a referee.
+			a.waiting[i].since = now // It waits for the ledger, and not for a referee.
 		} else if now.Sub(r.since) > longestRerun {
-			f.cause, f.until = "referees are absent or behind, and parts need their reruns", now.Add(fallBackFor)
+			a.behindUntil = now.Add(fallBackFor)
 		}
 	}
+	return now.Before(a.behindUntil)
 }

@@ -222,8 +222,7 @@ func (s *Scheduler) sweep() {
 		}
 		s.dropStuckDisputes(w)
 	}
-	s.checker.sweepParts()
-	s.sweepLookBacks()
+	s.sweepParts()
 	for name, c := range s.channels {
 		if s.now.Sub(c.onAirUntil) > time.Minute {
 			delete(s.channels, name)

@@ -27,7 +27,7 @@ import (
 
 func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	var source string
-	for _, name := range []string{"pace", "gateways"} {
+	for _, name := range []string{"pace", "gateways", "arrivals"} {
 		text, err := os.ReadFile("../../../web/player/" + name + ".js")
 		require.NoError(t, err)
 		source += string(text)
@@ -37,10 +37,15 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()),
 		fmt.Sprintf("const maxAttempts = %d;", maxAttempts),
 		fmt.Sprintf("faster: %v }", catchUpRate),
-		fmt.Sprintf("const usualInterval = %v;", targetDuration.Seconds()),
-		fmt.Sprintf("const margin = %v;", (liveSync - targetDuration).Seconds()),
-		fmt.Sprintf("recent(this.#added) + %v, mostAdded", stallIncrease.Seconds()),
-		fmt.Sprintf("const mostAdded = %v;", targetDuration.Seconds()),
+		fmt.Sprintf("interval: %v,\n  margin: %v,", targetDuration.Seconds(), (liveSync - targetDuration).Seconds()),
+		fmt.Sprintf("added: [0, %v, %v],", stallIncrease.Seconds(), targetDuration.Seconds()),
+		fmt.Sprintf("margin: %v - partSeconds,", partsInHand.Seconds()),
+		fmt.Sprintf("added: [0, 0, %v, %v],", addedAfterStalls[2].Seconds(), addedAfterStalls[3].Seconds()),
+		fmt.Sprintf("tolerance: %v,\n  jumpAfter: %v,", partTolerance.Seconds(), partJumpAfter.Seconds()),
+		fmt.Sprintf("enough: %v,\n  stallMs: %v,", resumeWith.Seconds(), noticedStall.Milliseconds()),
+		fmt.Sprintf("slower: %v,", slowDownRate),
+		fmt.Sprintf("const withoutPartsMs = %v_000;", withoutPartsFor.Seconds()),
+		fmt.Sprintf("const remembered = %d;", rememberedParts),
 		fmt.Sprintf("const memoryMs = %v_000;", calmAfter.Seconds()),
 	} {
 		require.True(t, strings.Contains(source, want), "web/player no longer has %q: change the lab's player with it", want)
