@@ -214,9 +214,7 @@ func (s *Scheduler) sweep() {
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()
 	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
-		if !w.lossy() || len(w.attempts) > 0 { // An idle link cannot show that it has stopped losing packets.
-			w.longestGap = max(w.longestGap*19/20, work.HeartbeatEvery)
-		}
+		w.forgetSilences()
 		if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
 			w.unmeasured = max(w.unmeasured, 1)
 		}

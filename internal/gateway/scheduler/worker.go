@@ -244,6 +244,15 @@ func (w *Worker) onTrial() bool { return w.failures >= ejectAt }
 
 func (w *Worker) lossy() bool { return w.longestGap > lossyGap }
 
+// forgetSilences is called once a second. A lossy link that is idle cannot show that it still is, so it is forgotten more slowly.
+func (w *Worker) forgetSilences() {
+	step := w.longestGap / 20
+	if w.lossy() && len(w.attempts) == 0 {
+		step /= 4
+	}
+	w.longestGap = max(w.longestGap-step, work.HeartbeatEvery)
+}
+
 // silence is how long the worker has not been heard since a time, less the gateway's own pauses.
 func (s *Scheduler) silence(w *Worker, since time.Time) time.Duration {
 	return s.now.Sub(later(w.link.Heard(), since)) - w.excused
