@@ -53,15 +53,22 @@ func (s *coreSupply) share() float64 {
 
 // watchCores keeps the capacity to the cores that ffmpeg can have, until ctx ends.
 func (w *worker) watchCores(ctx context.Context) {
-	var machine cores.Meter
-	machine.Use()
-	for spent, at := engine.CPUTime(), time.Now(); pace.Sleep(ctx, measureCoresEvery); spent, at = engine.CPUTime(), time.Now() {
-		available := (engine.CPUTime()-spent).Seconds()/time.Since(at).Seconds() + machine.Use().Free
+	last, known := availableTime()
+	for lastAt := time.Now(); known && pace.Sleep(ctx, measureCoresEvery); {
+		total, _ := availableTime()
+		available := (total - last).Seconds() / time.Since(lastAt).Seconds()
+		last, lastAt = total, time.Now()
 		w.mu.Lock()
 		w.supply.observe(available, w.isBehind())
 		w.setCapacity()
 		w.mu.Unlock()
 	}
+}
+
+// availableTime sums the CPU that ffmpeg has had, and what it could have had besides.
+func availableTime() (total time.Duration, known bool) {
+	idle, known := cores.IdleTime()
+	return engine.CPUTime() + idle, known
 }
 
 // isBehind needs the worker's lock.

@@ -109,9 +109,9 @@ func readFleet(f scheduler.Fleet, last *Status) Reading {
 // fleetEstimate is over the demand if there is room for more, and under it only if channels must leave.
 func fleetEstimate(f scheduler.Fleet, last *Status) float64 {
 	demand, byCredit := last.Demand[Fleet], f.Credit/(1+checkShare)
-	// Credit shows a surge at other gateways sooner than their reports do. But it comes and goes by a few ladders with their checks.
+	// Credit shows a surge at other gateways, and its end, sooner than their reports do. But it comes and goes by a few ladders with their checks.
 	noise := creditNoise * demand / float64(max(last.Carried(), 1))
-	estimate := max(min(f.Admissible, byCredit+noise), demand)
+	estimate := max(min(f.Admissible, byCredit+noise), byCredit-noise, demand)
 	if f.Surplus > 0 {
 		estimate = min(estimate, ration.Sum(f.Ration.Channels).Whole-f.Surplus)
 	}

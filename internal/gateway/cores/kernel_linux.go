@@ -16,16 +16,28 @@ func Slacken() {
 
 // spareTime sums the seconds for which the process's cores have been idle, or have run programs that give way to it.
 func spareTime() (spare float64, cores int) {
+	sum, cores := coreTimes()
+	return sum.Idle + sum.Iowait + sum.Nice, cores
+}
+
+// IdleTime sums the time for which the process's cores have run nothing. It reports false if the system does not tell.
+func IdleTime() (idle time.Duration, known bool) {
+	sum, cores := coreTimes()
+	return time.Duration((sum.Idle + sum.Iowait) * float64(time.Second)), cores > 0
+}
+
+func coreTimes() (sum procfs.CPUStat, cores int) {
 	var allowed unix.CPUSet
 	fs, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
+		return sum, 0
 	}
 	stat, _ := fs.Stat() // It then has no cores.
 	for cpu, times := range stat.CPU {
 		if allowed.IsSet(int(cpu)) {
-			spare, cores = spare+times.Idle+times.Iowait+times.Nice, cores+1
+			sum.Idle, sum.Iowait, sum.Nice = sum.Idle+times.Idle, sum.Iowait+times.Iowait, sum.Nice+times.Nice
+			cores++
 		}
 	}
-	return spare, cores
+	return sum, cores
 }

@@ -17,6 +17,8 @@ const (
 	mostBusyDifference = 0.25
 	// A gateway's own figure for the load is right within this factor. Reports that differ by more are out of date.
 	mostLoadError = 1.1
+	// Another gateway's segments may wait because its own machine is sick. So its word alone trims no load that admission would allow.
+	lowestSharedTarget = 0.9
 )
 
 // A Rank places a channel in the order in which channels give way.
@@ -108,7 +110,7 @@ func OthersDemand(others []Report, heldHere float64) float64 {
 
 // A Pool is a gateway and those that it competes with. Each of them comes to the same figures.
 type Pool struct {
-	// Load is their mean, Scope their widest, and Target their lowest. That is infinite if none wants a trim.
+	// Load is their median, Scope their widest, and Target their lowest. That is infinite if none wants a trim.
 	Load, Target float64
 	Scope        Scope
 	// Channels are all of theirs. Others leaves out this gateway's, and is sorted by rank.
@@ -117,24 +119,25 @@ type Pool struct {
 
 // NewPool leaves out the gateways that have other workers than this one.
 func NewPool(own Report, others []Report) Pool {
-	p, members := Pool{Load: own.Load, Target: math.Inf(1)}, 1.0
-	p.heed(own)
+	p, loads := Pool{Target: math.Inf(1)}, []float64{own.Load}
+	p.heed(own.Scope, own.Target)
 	for _, r := range others {
 		if math.Abs(r.Busy-own.Busy) > mostBusyDifference {
 			continue
 		}
-		members++
-		p.Load, p.Others = p.Load+r.Load, append(p.Others, r.Channels...)
-		p.heed(r)
+		loads, p.Others = append(loads, r.Load), append(p.Others, r.Channels...)
+		p.heed(r.Scope, max(r.Target, lowestSharedTarget))
 	}
 	slices.SortFunc(p.Others, func(a, b Group) int { return a.Compare(b.Rank) })
-	p.Load, p.Channels = min(max(p.Load/members, own.Load/mostLoadError), own.Load*mostLoadError), slices.Concat(own.Channels, p.Others)
+	slices.Sort(loads)
+	median := (loads[(len(loads)-1)/2] + loads[len(loads)/2]) / 2
+	p.Load, p.Channels = min(max(median, own.Load/mostLoadError), own.Load*mostLoadError), slices.Concat(own.Channels, p.Others)
 	return p
 }
 
-func (p *Pool) heed(r Report) {
-	if r.Scope != Nobody {
-		p.Scope, p.Target = max(p.Scope, r.Scope), min(p.Target, r.Target)
+func (p *Pool) heed(scope Scope, target float64) {
+	if scope != Nobody {
+		p.Scope, p.Target = max(p.Scope, scope), min(p.Target, target)
 	}
 }
 

@@ -17,8 +17,8 @@ const (
 	// Past plainOverload no error in the estimates is waited out.
 	// Past deepOverload, half of the channels are trimmed.
 	plainOverload, deepOverload = 1.05, 1.4
-	// Past crowdedLoad, a burst of checks makes healthy workers lag.
-	crowdedLoad = 0.8
+	// Past crowdedLoad, and with fewer than crowdedCores usually free, a few checks at once make healthy workers lag.
+	crowdedLoad, crowdedCores = 0.8, 3
 
 	planEvery = 100 * time.Millisecond
 	// The fleet is short once a segment has waited this long for room. Less is the remainder of a burst.
@@ -59,7 +59,7 @@ type partPlan struct {
 	// These are as in Fleet.
 	admissible, surplus float64
 	// busy says that little was free at the last plan, and trims that some gateway cuts ladders.
-	busy, trims bool
+	busy, trims, crowded bool
 	// noRoomAt is when a first attempt last found no room, and safeAt when the load was last safe.
 	noRoomAt, safeAt, fullSince, fullUntil time.Time
 }
@@ -114,6 +114,7 @@ func (s *Scheduler) planPart(p *part, channels []*channel) {
 	}
 	pool = ration.NewPool(p.report, others)
 	p.busy, p.trims = f.Free < f.Capacity/someShare, pool.Load > pool.Target
+	p.crowded = pool.Load > crowdedLoad && (1-p.report.Busy)*f.Capacity < crowdedCores
 	trimCores(channels, pool)
 	for _, c := range channels {
 		c.fits = c.cut == 0 && (p.trims || pool.Load <= safeLoad)

@@ -127,6 +127,7 @@ func TestGatewaysThatAdmitIntoTheSameRoomAgreeOnWhoLeaves(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(3, 3)
 	for gateway := range 3 {
+		n.gateways[gateway].everyWorker(func(f *fakeWorker) { f.capacity = 7700 }) // They admit 33.6 ladders, and keep 35.5.
 		n.start(11, gateway)
 	}
 	n.run(30 * time.Second)

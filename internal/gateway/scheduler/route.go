@@ -209,7 +209,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 func (s *Scheduler) mayOverbook(jobs []*job, why purpose, capacity, spare float64) bool {
 	seg := jobs[0].seg
 	switch {
-	case seg.channel.fits && why != purposeHedge, jobs[0].isStuck():
+	case seg.channel.fits && why != purposeHedge, jobs[0].has((*task).withholds):
 		spare += 2 * seg.channel.demands[0].cores // Checks come by chance, and a few at once fill a small fleet.
 	case s.partOf(seg.RateCap).trims:
 		return false

@@ -144,7 +144,7 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		}
 		stages := e.recipe.stages(profiles)
 		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
-		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace}
+		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace, Yield: p.yield, PixelRate: e.recipe.sourcePixelRate()}
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
 	}

@@ -24,6 +24,8 @@ type pipeline struct {
 	closed  bool
 	// paused says that its processes are stopped, and awaited that others' are.
 	paused, awaited bool
+	// yields says that it runs at a lower priority.
+	yields bool
 	// partDue says that its next frames end a part.
 	partDue bool
 	// These count the writes that were queued, that were sent to the decoder, and that it has taken in.
@@ -84,7 +86,11 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 	}
 	p.mu.Lock()
 	p.processes = processes
+	yields := p.yields
 	p.mu.Unlock()
+	if yields {
+		p.yield()
+	}
 	var feeder sync.WaitGroup
 	feeder.Go(func() {
 		if ctx.Err() == nil {

@@ -162,6 +162,14 @@ func (p *process) pause(paused bool) {
 	}
 }
 
+func (p *process) yield() {
+	select {
+	case <-p.exited:
+	default:
+		lowerPriority(p.pid)
+	}
+}
+
 func (p *process) used() time.Duration {
 	select {
 	case <-p.exited:

@@ -93,6 +93,13 @@ func pauseGroup(leader int, paused bool) {
 	_ = unix.Kill(-leader, signal) // It fails only if the group has gone.
 }
 
+// lowerPriority gives a group's threads two fifths of the weight of this process's.
+func lowerPriority(leader int) {
+	const steps = 4
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)           // The system call returns 20 less the niceness.
+	_ = unix.Setpriority(unix.PRIO_PGRP, leader, 20-priority+steps) // It fails only if the group has gone.
+}
+
 // cpuTime returns what a process has had so far, or 0 if it has gone.
 func cpuTime(pid int) time.Duration {
 	var total unix.Timespec

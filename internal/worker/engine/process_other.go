@@ -50,3 +50,5 @@ func endInput(input *os.File) { input.Close() }
 
 // loadedFiles returns none, since only Linux lists the files of another process.
 func loadedFiles(int, *regexp.Regexp) []string { return nil }
+
+func lowerPriority(int) {}

@@ -112,6 +112,10 @@ func (r *recipe) size(height uint16) (s size) {
 
 func (s size) pixelRate(frameRate int) int { return s.width * s.height * frameRate / 1000 }
 
+func (r *recipe) sourcePixelRate() int {
+	return size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate)
+}
+
 // rate returns a rendition's nominal frames in 1,000 s.
 func (r *recipe) rate(profile proof.Profile) int { return int(profile.FrameRate(uint32(r.frameRate))) }
 
@@ -185,7 +189,7 @@ type group struct {
 // stages decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
 func (r *recipe) stages(profiles []proof.Profile) []stage {
 	r.dropsFirst = !slices.ContainsFunc(profiles, func(p proof.Profile) bool { return r.decimator(p) != r.decimator(profiles[0]) })
-	light := size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate) <= r.lightSource
+	light := r.sourcePixelRate() <= r.lightSource
 	decoder, stages := commandLine{}, make([]stage, 1)
 	var groups []group
 	for i, profile := range profiles {

@@ -21,3 +21,13 @@ func (p *pipeline) setPace(paused, awaited bool) {
 		}
 	}
 }
+
+// yield lowers the priority of the pipeline's processes, now or once they have started.
+func (p *pipeline) yield() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.yields = true
+	for _, proc := range p.processes {
+		proc.yield()
+	}
+}

@@ -20,6 +20,8 @@ const (
 	briefLeisure, briefPatience = 350 * time.Millisecond, 30 * time.Millisecond
 	// A job is urgent once it has its whole source, or is due within urgentWithin.
 	urgentWithin = 150 * time.Millisecond
+	// A job is starved if it has not caught up for starvedAfter.
+	starvedAfter = 750 * time.Millisecond
 	// A rerun is due after this share of its length. If it were due at once, it would stop segments that are about to end.
 	rerunPace = 0.45
 )
@@ -30,9 +32,12 @@ type Job struct {
 	Cores float64
 	// Pause stops it or lets it go on. crowded says that some job is stopped, so the end of this one's work should be noticed soon. It must not call the Queue.
 	Pause func(paused, crowded bool)
+	// Yield, if set, lowers its share of a busy core for good. PixelRate is its source's, in pixels a second.
+	Yield     func()
+	PixelRate int
 
-	due   time.Time
-	whole bool
+	due, busySince time.Time
+	whole, yielded bool
 	// It has been paused for waited, and since pausedAt unless that is zero.
 	waited   time.Duration
 	pausedAt time.Time
@@ -92,7 +97,7 @@ func (q *Queue) Whole(j *Job, unfinishedMs uint32) {
 func (q *Queue) add(j *Job, dueIn time.Duration, whole bool) {
 	q.change(func(now time.Time) {
 		if j.due, j.whole = now.Add(dueIn), whole; !slices.Contains(q.working, j) {
-			q.working = append(q.working, j)
+			q.working, j.busySince = append(q.working, j), now
 		}
 		slices.SortStableFunc(q.working, func(a, b *Job) int { return a.due.Compare(b.due) })
 	})
@@ -108,11 +113,29 @@ func (q *Queue) Idle(j *Job) {
 	})
 }
 
+// relieveStarved has jobs yield to a starved one that has twice their pixels or more. Each of its threads needs more of a core than theirs.
+// With equal shares it alone would bear a full worker's delay, until it lost renditions.
+func (q *Queue) relieveStarved(now time.Time) {
+	heaviest := 0
+	for _, j := range q.working {
+		if now.Sub(j.busySince) > starvedAfter {
+			heaviest = max(heaviest, j.PixelRate)
+		}
+	}
+	for _, j := range q.working {
+		if j.Yield != nil && !j.yielded && 2*j.PixelRate <= heaviest {
+			j.yielded = true
+			j.Yield()
+		}
+	}
+}
+
 func (q *Queue) change(apply func(now time.Time)) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	now := time.Now()
 	apply(now)
+	q.relieveStarved(now)
 	left, urgent, crowded, soonest := q.cores, false, false, patience
 	for _, j := range q.working {
 		if !j.pausedAt.IsZero() {

@@ -99,3 +99,25 @@ func TestASegmentInPartsIsNeverPausedAndEachPartsEndIsUrgent(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyMuchLighterJobsYieldToOneThatIsStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, yields := New(4), map[int]int{}
+		jobs := map[int]*fakeJob{10: newJob(), 6: newJob(), 5: newJob()}
+		feedAll := func() {
+			for pixels, j := range jobs {
+				j.PixelRate, j.Yield = pixels, func() { yields[pixels]++ }
+				q.Chunk(&j.Job, 1000)
+			}
+		}
+		feedAll()
+		pass(2 * starvedAfter)
+		q.Idle(&jobs[10].Job)
+		feedAll()
+		require.Empty(t, yields, "the heavy one has caught up")
+
+		pass(2 * starvedAfter)
+		feedAll()
+		require.Equal(t, map[int]int{5: 1}, yields)
+	})
+}

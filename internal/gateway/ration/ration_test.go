@@ -1,0 +1,23 @@
+package ration
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASickGatewayMakesNoHealthyOneTrim(t *testing.T) {
+	channels := []Group{{Whole: 100, Saving: 70}}
+	sick := Report{Channels: channels, Busy: 0.9, Load: 3, Scope: Everybody, Target: 0.3}
+	for _, load := range []float64{0.55, 0.9} {
+		healthy := Report{Channels: channels, Busy: 0.8, Load: load}
+		pool := NewPool(healthy, []Report{healthy, sick, healthy})
+		require.Zero(t, pool.Excess(pool.Target))
+	}
+}
+
+func TestOthersCountOnlyAsFarAsTheyUseTheSameWorkers(t *testing.T) {
+	others := []Report{{Channels: []Group{{Whole: 100}}, Held: 80}, {Channels: []Group{{Whole: 20}}, Held: 20}}
+	require.InDelta(t, 30, OthersDemand(others, 25), 1e-9)
+	require.InDelta(t, 120, OthersDemand(others, 150), 1e-9, "the rest was held by a gateway that has gone")
+}
