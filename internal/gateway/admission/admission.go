@@ -142,7 +142,7 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 		return &Refusal{short, s.established()}
 	}
 	// After a pause, publishers have sent the same segments to several gateways. So one that moves counts once it has a position here.
-	s.since, s.onTrial = now, c.full(s, max(s.Work, c.typical[Fleet]))
+	s.since, s.onTrial = now, c.full(s, max(s.Work, c.typical[Fleet])) || c.gauges[Fleet].Busy > nearlyFull
 	c.count(s, !s.established() || !s.sentAwayAt.IsZero())
 	return nil
 }

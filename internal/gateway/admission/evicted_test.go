@@ -26,3 +26,18 @@ func TestANewcomerThatWasSentAwayDoesNotPassForEstablishedAtAnotherGateway(t *te
 	second.EvictedElsewhere(second.now, []string{"quick"})
 	require.True(t, second.Segment(second.now, "quick", ladder), "it came before the news")
 }
+
+// Ladders cost less while a worker is half empty, so a fleet that is filling overstates its room.
+func TestTheLastToEnterABusyFleetLeavesThoughThereSeemedToBeRoom(t *testing.T) {
+	w := newWorld(admission.Fleet, 10.5)
+	w.stated = 14
+	first := w.settled(9, 0)
+	w.add(1, 0, 0)
+	w.run(time.Second)
+	w.resize(10.5)
+	w.run(20 * time.Second)
+	w.resize(9.5)
+	w.run(15 * time.Second)
+	require.Equal(t, [admission.Levels]int{admission.Whole: 9, admission.Refused: 1}, levels(w.channels))
+	require.Zero(t, total(first).lacking)
+}

@@ -61,7 +61,8 @@ The busy host seemed to take about half of the CPU for up to 14 s. Lowest rendit
 | Admitted channels that were whole | | 16 of 20; 18 of 18; 18 of 19 |
 
 The second and third runs kept the same channels whole, so the step from 1.28 to 1.15 is the yardstick's own noise.
-The first admitted two channels more, and had only 0.5 cores idle. The likely cause is that ladders are measured while the cores are half empty, when they cost less. Filling the last tenth more slowly is the next thing to try.
+The first admitted 20, its ladders were dearer, and only 0.5 cores were idle. So a load of 0.95 is not quite safe for real video. Its newest channels were then trimmed in turn, where one should have left.
+The likely cause is that they came while half-empty cores overstated the room, and so were never on trial. Now any that comes while the fleet's credit is 80% booked is on trial.
 
 **On 8 cores**, one run each. Each cell has the whole channels of those that were admitted.
 
@@ -75,6 +76,14 @@ The first admitted two channels more, and had only 0.5 cores idle. The likely ca
 | One worker loses 2 of its 5 cores | | 5 of 9, and no gap. The four newest gave way |
 
 The parts of the plan were not run one by one. The wrong guesses below show what some of them are worth.
+
+**Simulated workers**, on ten cores, one run each. All targets are met after, with no gap.
+
+| | Before | After |
+|---|---|---|
+| `overload` at two fifths of its size: whole over the capacity | 0.917 | 0.937 |
+| `flood`: refused, and the p99.9 of those on air | 208, 289 ms | 181, 255 ms |
+| `starved`, on five cores: incomplete | 35,968 | 33,997 |
 
 ## The yardstick
 
