@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A gateway whose link or machine has slowed lists later and later for some seconds before it loses anything.
@@ -47,8 +48,8 @@ func (w *Watch) statedWait() time.Duration {
 }
 
 // ReferIfLagging refuses a segment that has just begun, if this gateway is much slower than the one that the refusal names.
-func (w *Watch) ReferIfLagging(channel string) error {
-	url := w.survey.quicker(time.Now(), channel, w.MeanWait(), w.Channels())
+func (w *Watch) ReferIfLagging(h *proof.Header) error {
+	url := w.survey.quicker(time.Now(), h, w.MeanWait(), w.Channels())
 	if url == "" {
 		return nil
 	}
@@ -58,10 +59,11 @@ func (w *Watch) ReferIfLagging(channel string) error {
 	return &ingest.Referral{Err: errLagging, URL: url}
 }
 
-// quicker takes this gateway's mean wait, and returns the gateway that a channel should move to, or "".
-func (s *survey) quicker(now time.Time, channel string, wait time.Duration, channels int) (url string) {
+// quicker takes this gateway's mean wait, and returns the gateway that a segment should go to, or "".
+func (s *survey) quicker(now time.Time, h *proof.Header, wait time.Duration, channels int) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	stays := s.cameBack(h)
 	if wait < slowWait {
 		s.slowSince = time.Time{}
 		return ""
@@ -69,15 +71,30 @@ func (s *survey) quicker(now time.Time, channel string, wait time.Duration, chan
 		s.slowSince = now
 	}
 	isQuicker := func(a answer) bool { return quickerBy*a.wait < wait }
-	cameBack := now.Sub(s.referrals[channel].at) < deadlines.SegmentLength/2 // Its sender may know no other gateway.
-	if cameBack || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < betweenMoves(channels) || s.othersAreSlow(isQuicker) {
+	if stays || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < betweenMoves(channels) || s.othersAreSlow(isQuicker) {
 		return ""
 	}
 	// A channel that is on air needs only some headroom, however many went before it.
 	if url = s.emptiest(1, math.MaxInt, isQuicker); url != "" {
-		s.movedAt, s.referrals[channel] = now, referral{url, now}
+		s.movedAt, s.moves[h.Channel] = now, &move{position: h.Position, at: now}
 	}
 	return url
+}
+
+// A move is a channel's last refusal for this gateway's slowness. It is forgotten after laggingFor.
+type move struct {
+	position proof.Position
+	at       time.Time
+	cameBack bool
+}
+
+// cameBack reports whether a channel's sender has lately brought a refused segment back, and so has nowhere else to go.
+func (s *survey) cameBack(h *proof.Header) bool {
+	m := s.moves[h.Channel]
+	if m != nil && m.position == h.Position {
+		m.cameBack = true
+	}
+	return m != nil && m.cameBack
 }
 
 // betweenMoves lets 40 of a gateway's channels move in one segment's time, or half of them if that is more.

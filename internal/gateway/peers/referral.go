@@ -33,10 +33,12 @@ type survey struct {
 	advisedAt, movedAt time.Time
 	// slowSince is zero unless this gateway is slow.
 	slowSince time.Time
+	// moves is by channel.
+	moves map[string]*move
 }
 
 func newSurvey() *survey {
-	return &survey{answers: map[string]answer{}, referrals: map[string]referral{}}
+	return &survey{answers: map[string]answer{}, referrals: map[string]referral{}, moves: map[string]*move{}}
 }
 
 type answer struct {
@@ -126,6 +128,7 @@ func (s *survey) expire(now time.Time) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.answers, func(_ string, a answer) bool { return now.Sub(a.at) > answerLife })
 	maps.DeleteFunc(s.referrals, func(_ string, r referral) bool { return now.Sub(r.at) > referralLife })
+	maps.DeleteFunc(s.moves, func(_ string, m *move) bool { return now.Sub(m.at) > laggingFor })
 }
 
 func (w *Watch) pick(channel string) (url string, known bool) {

@@ -33,6 +33,9 @@ At first it moved only half of the channels. I made three corrections together, 
 
 It moved 20 channels a second. In `tenfold`, where a gateway has 600, that would take 30 s. It now moves up to half of them in each segment's time.
 
+With real publishers, 24 of 29 refusals then went to ones that knew no other gateway. Each cost 250 ms, and sent a keyframe over the full link again. A sender that brings a refused segment back is now left alone for 20 s.
+In that run the six that could move left after 3 to 12 s, and lost 8 segments between them.
+
 ## Why it does not stampede
 
 A pause of the ledger makes every gateway slow at once. So a gateway waits 300 ms, in which it asks one other, and stays if most of those that it has heard since are slow too. It moves nothing to a gateway with no headroom, so a network that is full moves nothing.
@@ -40,4 +43,4 @@ A pause of the ledger makes every gateway slow at once. So a gateway waits 300 m
 ## What remains
 
 Segments that were already at the gateway can still be lost, since a gateway that is alive keeps the positions that it has paid for, even while another has the segment and waits. That was the usual cause of a loss in `tenfold`.
-Giving those up would have the fund pay for a second purchase, whenever a tenant could make a gateway slow. I did not try it. Viewers who read through it keep its link full. An encoder that connects straight to a gateway cannot move; one at an ingest process can.
+Giving those up would have the fund pay for a second purchase, whenever a tenant could make a gateway slow. I did not try it. Viewers who read through it keep its link full. Uploads do not move.
