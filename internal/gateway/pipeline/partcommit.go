@@ -108,9 +108,10 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 }
 
 func (p *Pipeline) holdPart(ctx context.Context, t *transcoding, sealed *sealedPart) (err error) {
+	blobs, _ := sealed.appendBlobs(nil, nil)
 	for !sealed.held() {
 		copied := p.Link.BeginCopy(distinctBytes(sealed.made))
-		sealed.Holders, err = p.Store.HoldPart(ctx, t.Header.Channel, t.Header.Position, sealed.blobs)
+		sealed.Holders, err = p.Store.HoldPart(ctx, t.Header.Channel, t.Header.Position, blobs)
 		if copied(err == nil); err != nil && !pace.Sleep(ctx, retryEvery) {
 			return err
 		}

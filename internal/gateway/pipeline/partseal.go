@@ -60,11 +60,23 @@ func following(committed []playlist.Part, made []madePart) madePart {
 type sealedPart struct {
 	playlist.Part
 	made madePart
-	// blobs has one for each rendition.
+	// blobs has one for each rendition. Give the store those of appendBlobs.
 	blobs []segmentstore.Blob
 }
 
 func (s *sealedPart) held() bool { return s.Holders[0] != "" }
+
+// appendBlobs adds the part's blobs to those of a Hold, and the hash of each one's media to theirs. Renditions with the same media share it.
+func (s *sealedPart) appendBlobs(blobs []segmentstore.Blob, media []proof.Hash) ([]segmentstore.Blob, []proof.Hash) {
+	first := len(media)
+	for i, blob := range s.blobs {
+		if earlier := slices.Index(media[first:], s.Renditions[i].Hash); earlier >= 0 {
+			blob.Data, blob.Slices = nil, []segmentstore.Slice{{Blob: uint16(first + earlier)}}
+		}
+		blobs, media = append(blobs, blob), append(media, s.Renditions[i].Hash)
+	}
+	return blobs, media
+}
 
 // sealPart returns the last seal on a part, if that was for the same receipts.
 func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart) *sealedPart {
@@ -154,8 +166,8 @@ func (p *Pipeline) sealLastParts(t *transcoding, committed []playlist.Part, made
 func (t *transcoding) blobs(listing []rendition, made []madePart) (blobs []segmentstore.Blob) {
 	var media []proof.Hash // of each part's blob
 	for _, sealed := range t.parts.sealed {
-		for i := 0; sealed != nil && i < len(sealed.blobs); i++ {
-			blobs, media = append(blobs, sealed.blobs[i]), append(media, sealed.Renditions[i].Hash)
+		if sealed != nil {
+			blobs, media = sealed.appendBlobs(blobs, media)
 		}
 	}
 	for _, whole := range listing {

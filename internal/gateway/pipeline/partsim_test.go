@@ -193,8 +193,12 @@ func (s *partSim) beginPass(position proof.Position) {
 // transcode is one worker's run of a job. One in five spoils a part, and makes the later ones as an honest worker would.
 func (s *partSim) transcode(pass *simPass, profile proof.Profile) (outputs []*scheduler.Output) {
 	spoiled, worker := s.IntN(5*len(pass.Parts())), proof.Key(proof.Sum(fmt.Append(nil, s.Uint64())))
+	picture := profile.Name
+	if pass.Header.Position%3 == 0 {
+		picture = "the same in both renditions"
+	}
 	for i, part := range pass.Parts() {
-		media := fmt.Append(make([]byte, mpegts.TablesBytes), profile.Name, pass.Header.Broadcast, pass.Header.Position, i, i == spoiled)
+		media := fmt.Append(make([]byte, mpegts.TablesBytes), picture, pass.Header.Broadcast, pass.Header.Position, i, i == spoiled)
 		receipt := proof.Receipt{Job: proof.Job{Source: part.ID, Profile: profile}, Output: proof.Sum(media), Worker: worker}
 		outputs = append(outputs, &scheduler.Output{Part: part, Data: media, Receipt: receipt})
 	}
@@ -373,9 +377,10 @@ func (s *partSim) play(parts []playlist.Part, rendition string) (played []byte, 
 		if r == nil {
 			return played, false
 		}
-		media, _, err := proof.ParsePart(s.stored[part.Key(r)])
+		media, chain, err := proof.ParsePart(s.stored[part.Key(r)])
 		require.NoError(s.t, err)
 		require.Equal(s.t, r.Hash, proof.Sum(media))
+		require.Equal(s.t, rendition, chain.Receipt.Job.Profile.Name)
 		played = append(played, media[sliceStart(i):]...)
 	}
 	return played, true

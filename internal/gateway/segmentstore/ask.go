@@ -99,7 +99,7 @@ func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnatio
 		var payload [][]byte
 		for i, b := range seg.blobs {
 			if heldAt[b.Hash] == l.incarnation {
-				head.blobs[i] = blobHead{hash: b.Hash, held: true}
+				head.blobs[i] = blobHead{hash: b.Hash, held: true, slices: b.Slices}
 				continue
 			}
 			head.blobs[i] = blobHead{hash: b.Hash, slices: b.Slices, dataBytes: uint32(len(b.Data)), suffixBytes: uint32(len(b.Suffix))}

@@ -103,3 +103,19 @@ func TestAStoreWithRoomForASegmentsPartsHasRoomForTheSegment(t *testing.T) {
 		require.ErrorIs(t, err, ErrFull)
 	})
 }
+
+func TestPartsThatShareTheirMediaKeepTheirOwnProofs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, h := newFleet(t, 2), inParts()
+		twinOf := func(index uint16) Blob {
+			suffix := []byte("another proof")
+			return Blob{Hash: proof.Sum(slices.Concat(h.blobs[3].Data, suffix)), Slices: []Slice{{Blob: index}}, Suffix: suffix}
+		}
+		_, err := f.nodes["g0"].HoldPart(t.Context(), "news", 0, []Blob{h.blobs[3], twinOf(0)})
+		require.NoError(t, err)
+		h.blobs = append(h.blobs, twinOf(3))
+		h.holders, h.until, err = f.nodes["g0"].Hold(t.Context(), "news", 0, h.blobs)
+		require.NoError(t, err)
+		f.requireHeldTwiceAndNoMore(h)
+	})
+}

@@ -74,7 +74,7 @@ func (m *copyRequest) Fields(c *canon.Codec) {
 
 type blobHead struct {
 	hash proof.Hash
-	// held says that the taker has it from an earlier copy. The rest is then empty.
+	// held says that the taker has its Data and its Suffix from an earlier copy.
 	held                   bool
 	slices                 []Slice
 	dataBytes, suffixBytes uint32

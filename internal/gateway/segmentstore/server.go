@@ -114,7 +114,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 			if !found {
 				return false, nil
 			}
-			seg.blobs[i] = held
+			seg.blobs[i] = Blob{b.hash, b.slices, held.Data, held.Suffix}
 			continue
 		}
 		sent := make([]byte, int(b.dataBytes)+int(b.suffixBytes))

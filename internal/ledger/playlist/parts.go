@@ -57,9 +57,9 @@ func (p *Part) Find(rendition string) *PartRendition {
 	return nil
 }
 
-// Key names the bytes that are served for one of its renditions: the media and its proof.
+// Key names the bytes that are served for one of its renditions: the media and its proof. Renditions with the same media may have different proofs.
 func (p *Part) Key(r *PartRendition) proof.Hash {
-	return proof.Sum(slices.Concat(p.Seal[:], r.Hash[:]))
+	return proof.Sum(slices.Concat(p.Seal[:], r.Hash[:], []byte(r.Name)))
 }
 
 // A PartInput is what another gateway needs in order to make a part again.
