@@ -45,6 +45,7 @@ func (p *player) recordMotion() func(after time.Time) (stillAt time.Time, starve
 		window.motion = {stillAt: 0, delays: []};
 		setInterval(() => {
 			const now = {at: Date.now(), time: video.currentTime};
+			if (now.at - last.at < everyMs / 2) return; // After a late tick, the next can come before the video could move.
 			if (!(now.time > last.time + 0.005)) motion.stillAt = now.at;
 			if (now.at - last.at > 2 * everyMs) motion.delays.push({at: now.at, ms: now.at - last.at - everyMs});
 			last = now;

@@ -33,4 +33,19 @@ It wraps the page's own hls.js loader, and calls the same `Channel.verify` and `
 
 ## A run with a finding
 
-With three browser tests on four cores, `TestPlayerMovesSoonAfterAnyTrouble` once saw the picture stand still 3.7 s after segments had stopped failing, against a limit of 3 s. The cause was not found. Side by side, the player before and after this change then passed three runs each, and neither stood still at that step.
+With three browser tests on four cores, `TestPlayerMovesSoonAfterAnyTrouble` once saw the picture stand still 3.7 s after segments had stopped failing, against a limit of 3 s. That was [the test's own fault](../../bugs/tests-and-docs/motion-probe-sees-a-false-stop.md).
+
+## What a newcomer met
+
+A model that had not read the code followed the guide, in Chromium and Firefox. It also built a page with Vite 7, React and hls.js 1.5, let tokens expire, and had a proxy alter the video. Nothing altered was played, and no new token caused a stall.
+
+| Find | Change |
+|---|---|
+| The guide's own page threw two errors, because its script names the channel only after a fetch | An element with nothing to play waits |
+| With its first gateway frozen, a player waited for the index's whole 8 s before it asked a spare | A held request that is overdue sends a probe, and asks the next gateway if that is silent too. It plays after 0.9 s |
+| The guide gave the element only one gateway | It gives all |
+| Importing the package on a server threw, as it would in a page that is rendered there | It defines the element only in a browser |
+| The loader's types refused hls.js 1.5, though it worked | They name no release |
+| `gateway="HOST:PORT"` said that the network was unavailable | An error names the attribute |
+
+Left as they are: React's JSX has no type for the element, and a page that has both the element and another hls.js bundles two copies.

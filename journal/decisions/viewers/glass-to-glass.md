@@ -30,3 +30,22 @@ It opened the players at the first segment, and stock hls.js seemed to be 4.9 s 
 A stock player keeps the delay that it joined with, so its figure moves by up to a segment between runs. Compare several.
 
 In that version our own player was once 7.6 s behind, by SRT with B-frames, 15 to 35 s after it had joined at the first segment. That was not traced.
+
+## With low latency
+
+`-channel=--low-latency`, on four cores of the same machine, with other work on the rest. Medians in ms, for 30 s each.
+
+| Run | Ours | Stock hls.js | MediaMTX, steered | MediaMTX, stock |
+|---|---|---|---|---|
+| Three in a row | 1,345; 1,375; 1,387 | 1,779; 1,775; 1,870 | 1,112; 1,125; 1,121 | 1,596; 1,475; 1,554 |
+| Three before those, during and after an overload of the machine | 1,509; 2,725; 1,326 | 1,792; 4,209; 1,710 | 1,108; 1,175; 1,109 | 1,509; 1,409; 1,509 |
+| Two B-frames | 1,527 | 1,809 | 1,260 | 1,693 |
+| Workers 80 ms away, there and back | 1,376 | 1,693 | | |
+| Workers' cores 76% busy, an eighth of it with work of low priority | 1,358 | 1,875 | | |
+| Workers' cores 71% busy, with a third channel | 1,614 | 2,480 | | |
+
+Only the run of 2,725 had a stall: 2.8 s in our player and 2.3 s in stock hls.js, and none on MediaMTX. So parts were late at the gateway. Its logs were not kept, and the cause is not known.
+For the busy runs, the workers had two cores to themselves, and other channels to make. In the second the hold stood at its longest, 600 ms. For distance, a proxy delayed only the workers' links, and parts came 90 ms later.
+
+The first two runs gave 1,724 and 2,436. Four browsers that started together kept the workers from the CPU, and parts were up to 3 s late. The hold then stayed at 600 ms, since it remembers 20 segments.
+No viewer's browser runs on a worker, so the browsers now start before the camera, and join 2 to 4 s apart. The cost is real, though: two slow segments add 0.4 s to a channel's delay for 40 s.
