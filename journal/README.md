@@ -33,6 +33,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Evidence at the ledger's pace, and disputes without polling](decisions/checks/evidence-intake.md)
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
+- [Holding parts, so that the playlist does not show the sample](decisions/checks/holding-parts.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
 - [What the structural check leaves to a worker](decisions/checks/structural-check.md)
@@ -43,15 +44,18 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
+- [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
 - [What is left between a gateway and a bare relay](decisions/gateways/gateway-wakings.md)
+- [A gateway's memory goes into huge pages](decisions/gateways/huge-pages.md)
 - [When a publisher leaves a gateway](decisions/gateways/publisher-failover.md) *(replaced in part)*
 - [Keeping the second copy of a segment's bytes](decisions/gateways/second-copy.md)
 - [Sending encoders away, and declaring gaps early](decisions/gateways/sending-encoders-away.md) *(replaced in part)*
 - [An outage that every gateway has](decisions/gateways/shared-outage.md)
 - [Telling a slow gateway from one that is gone](decisions/gateways/slow-or-gone.md)
+- [A gateway that slows down moves its channels](decisions/gateways/slowed-gateway.md)
 - [Raw socket calls are gone](decisions/gateways/socket-calls.md)
 - [A smaller store, which also counts viewers' downloads](decisions/gateways/store-by-channel.md)
 - [Pushing a segment while it arrives](decisions/gateways/streaming-push.md)
@@ -94,6 +98,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ledger
 
 - [One active version for the whole network](decisions/ledger/active-version.md)
+- [Parts in the one history](decisions/ledger/committed-parts.md)
 - [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
 - [What a commit costs](decisions/ledger/ledger-batching.md) *(replaced in part)*
@@ -124,6 +129,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [Failures at peak](decisions/measurements/failover-at-peak.md) *(replaced in part)*
 - [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
+- [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
@@ -136,10 +142,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Admitting at the pace of the evidence](decisions/overload/admission-pace.md)
 - [Admission says yes or no](decisions/overload/admission-yes-or-no.md) *(replaced in part)*
 - [One admission controller](decisions/overload/admission.md) *(replaced in part)*
+- [Refused channels come back in one step](decisions/overload/back-after-a-shortage.md)
 - [Why an overloaded gateway bought renditions again](decisions/overload/buying-in-overload.md)
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
 - [Viewers get the CPU that broadcasts leave](decisions/overload/readers.md)
+- [A full fleet that keeps its channels whole](decisions/overload/steady-full-fleet.md)
 
 ### Payments
 
@@ -162,8 +170,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
+- [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
+- [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
 - [A recording is a run of packs that are written once](decisions/recording/store-format.md)
+- [A recorder makes each thumbnail with a fresh ffmpeg](decisions/recording/thumbnails.md)
+- [A manifest withdraws a rendition, and no page changes](decisions/recording/withdrawals.md)
 
 ### Scheduling
 
@@ -173,6 +185,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Fewer layers around the scheduler](decisions/scheduling/fewer-layers.md)
 - [Noticing a freeze sooner](decisions/scheduling/freezes.md)
 - [Workers whose uplinks are full](decisions/scheduling/full-links.md) *(replaced in part)*
+- [A heavy ladder on a full worker](decisions/scheduling/heavy-ladders.md)
 - [When to hedge](decisions/scheduling/hedging.md) *(replaced in part)*
 - [Where a full fleet's idle cores go](decisions/scheduling/idle-cores.md)
 - [Several connections for a lossy line](decisions/scheduling/lanes.md)
@@ -182,6 +195,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A rescue is limited by room](decisions/scheduling/rescue.md)
 - [Routing by the wait that a worker would add](decisions/scheduling/routing-by-wait.md)
 - [Routing and the tail](decisions/scheduling/routing.md) *(replaced in part)*
+- [What the slowest segments wait for](decisions/scheduling/slowest-segments.md)
 - [What has gone stale does not leave a link](decisions/scheduling/stale-sends.md)
 - [The scheduler's part of the tail](decisions/scheduling/tail.md) *(replaced in part)*
 - [Trimming ladders in the scheduler](decisions/scheduling/trimming.md) *(replaced in part)*
@@ -233,7 +247,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The shipped cache](decisions/viewers/cache-configuration.md)
 - [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
+- [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
+- [How our player plays parts](decisions/viewers/player-parts.md)
 - [The player finds its way in a recording by the signed manifest](decisions/viewers/player-recordings.md)
 - [Checking proofs in a browser](decisions/viewers/player.md) *(replaced in part)*
 - [What playlists declare, and the time](decisions/viewers/playlist-tags.md) *(replaced in part)*
@@ -306,6 +322,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
 - [A broadcast that started again skipped segments](bugs/ingest/restart-skips-segments.md)
+- [The first segment after funds return is lost in an old gap](bugs/ingest/reused-position-had-become-a-gap.md)
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
 - [Who may take a channel](bugs/ingest/senders.md)
@@ -396,6 +413,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two kinds of result were never handed in on the next link](bugs/payments/result-not-handed-in.md)
 - [A punctual sender is charged for a gap in overload](bugs/payments/sender-charged-in-overload.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
+- [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
@@ -522,8 +540,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
+- [The lab closed a far worker's link ahead of its last results](bugs/tests-and-docs/far-link-closed-early.md)
 - [The audit took the pay for a handed-in result for a ticket with no result](bugs/tests-and-docs/handed-in-result-not-recorded.md)
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
+- [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 
@@ -617,7 +637,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
-- [A gateway needs the ledger for a segment that it has not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
+- [A gateway needed the ledger for a segment that it had not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
 - [Viewers who waited for CPU took a gateway to twice its memory](bugs/viewers/waiting-viewers-pin-memory.md)
