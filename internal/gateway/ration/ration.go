@@ -94,18 +94,20 @@ type Report struct {
 	Target float64 `json:"target"`
 }
 
-// OthersDemand returns what other gateways' whole ladders would cost this one's workers, of whose credit they have lately held so much.
-// They may have other workers too, and are taken to go on sharing out their work as they have.
-func OthersDemand(others []Report, heldHere float64) float64 {
+// OthersDemand takes the credit that other gateways hold of this one's workers, on average and now. It returns what the whole ladders of
+// those that have reported would cost these workers. They may have others too, and are taken to go on sharing out their work as they have.
+// It also returns the credit that no report explains.
+func OthersDemand(others []Report, meanHeld, heldNow float64) (reported, unheard float64) {
 	var whole, held float64
 	for _, r := range others {
 		whole += Sum(r.Channels).Whole
 		held += r.Held
 	}
-	if heldHere >= held {
-		return whole
+	if meanHeld < held {
+		return whole * meanHeld / held, 0
 	}
-	return whole * heldHere / held
+	// The mean still has a gateway that has just died, whose channels are now in the reports.
+	return whole, max(min(meanHeld-held, heldNow-whole), 0)
 }
 
 // A Pool is a gateway and those that it competes with. Each of them comes to the same figures.

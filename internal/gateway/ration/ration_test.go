@@ -18,6 +18,11 @@ func TestASickGatewayMakesNoHealthyOneTrim(t *testing.T) {
 
 func TestOthersCountOnlyAsFarAsTheyUseTheSameWorkers(t *testing.T) {
 	others := []Report{{Channels: []Group{{Whole: 100}}, Held: 80}, {Channels: []Group{{Whole: 20}}, Held: 20}}
-	require.InDelta(t, 30, OthersDemand(others, 25), 1e-9)
-	require.InDelta(t, 120, OthersDemand(others, 150), 1e-9, "the rest was held by a gateway that has gone")
+	demand := func(meanHeld, heldNow float64) []float64 {
+		reported, unheard := OthersDemand(others, meanHeld, heldNow)
+		return []float64{reported, unheard}
+	}
+	require.Equal(t, []float64{30, 0}, demand(25, 25))
+	require.Equal(t, []float64{120, 0}, demand(150, 120), "the rest was held by a gateway that has gone")
+	require.Equal(t, []float64{120, 50}, demand(150, 170), "the rest is held by one that cannot be heard")
 }

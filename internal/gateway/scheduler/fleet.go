@@ -25,8 +25,8 @@ type Fleet struct {
 	Ration ration.Report
 	// Waiting counts the segments that have a job for which no worker has room.
 	Waiting int
-	// Waited is the longest that one of them has, and totalWait their sum.
-	Waited, totalWait time.Duration
+	// Waited is the longest that one of them has.
+	Waited time.Duration
 	// Cuts holds how many top renditions each channel loses, if any. It is never changed.
 	Cuts map[string]int
 	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
@@ -60,7 +60,6 @@ func (s *Scheduler) fleetOf(p *part) (f Fleet) {
 	for _, seg := range s.waiting {
 		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done && s.partOf(seg.RateCap) == p {
 			f.Waiting, f.Waited = f.Waiting+1, max(f.Waited, s.now.Sub(seg.waitingSince))
-			f.totalWait += s.now.Sub(seg.waitingSince)
 		}
 	}
 	return f

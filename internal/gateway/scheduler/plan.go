@@ -138,16 +138,19 @@ func (p *partPlan) measure(f Fleet, channels []*channel, others []ration.Report)
 		whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
 		groups[i] = ration.Group{Rank: c.rank, Whole: whole, Saving: whole - least}
 	}
-	capacity, theirs := f.Capacity, ration.OthersDemand(others, p.heldByOthers)
-	if len(others) == 0 { // Gateways that cannot be heard may not give way.
-		capacity = max(capacity-p.heldByOthers, f.Credit)
-	}
+	theirs, unheard := ration.OthersDemand(others, p.heldByOthers, f.Capacity-f.Credit)
+	capacity := f.Capacity - unheard                                                // Gateways that cannot be heard may not give way.
 	if p.report.Channels, p.report.Load = ration.Merge(groups), 0; f.Capacity > 0 { // An outage is no overload.
 		p.report.Load = (ration.Sum(groups).Whole + theirs) / max(capacity, cores(1))
 	}
 
-	share, doubted := admittedLoad*capacity-theirs, doubtedRoom*capacity
-	p.admissible = min(max(p.admissible+doubted*float64(planEvery)/float64(doubtFor), share-doubted), share)
+	p.followRoom(admittedLoad*capacity-theirs, doubtedRoom*capacity)
+}
+
+// followRoom moves what is admissible toward the room that there is. It falls at once, and rises at once but for the last, doubted part.
+func (p *partPlan) followRoom(room, doubted float64) {
+	step := doubted * float64(planEvery) / float64(doubtFor)
+	p.admissible = min(max(p.admissible+step, room-doubted), room)
 }
 
 func (p *partPlan) averageCredit(f Fleet) {
@@ -165,18 +168,8 @@ func (s *Scheduler) tighten(p *part, pool ration.Pool, waited time.Duration) {
 	}
 	p.fullUntil = s.now.Add(fullFor)
 
-	// What waits may be only a backlog, so channels that fit are spared for a while. After a pause of this gateway's it cannot
-	// be told whether the established ones fit, since their publishers have sent them to other gateways too.
-	lasting, woken := s.now.Sub(p.fullSince) >= deadlines.Gap, s.now.Sub(s.wokeAt) < deadlines.Gap
-	newcomers, _ := pool.LoadOf(ration.Newcomers)
 	r := &p.report
-	switch {
-	case !woken && (lasting || pool.Load-newcomers > plainOverload):
-		r.Scope = ration.Everybody
-	case lasting || pool.Load > plainOverload:
-		r.Scope = max(r.Scope, ration.Newcomers)
-	}
-	if r.Scope == ration.Nobody {
+	if r.Scope = max(r.Scope, s.scopeToTrim(p, pool)); r.Scope == ration.Nobody {
 		return
 	}
 	r.Target = min(cmp.Or(r.Target, safeLoad), safeLoad)
@@ -185,6 +178,21 @@ func (s *Scheduler) tighten(p *part, pool ration.Pool, waited time.Duration) {
 		lowered := min(r.Target, pool.Load) * (1 - targetFall*pool.Load*tooLong*planEvery.Seconds())
 		r.Target = min(max(lowered, pool.Load-saving), safeLoad)
 	}
+}
+
+// scopeToTrim spares channels that fit for a while, since what waits may be only a backlog.
+func (s *Scheduler) scopeToTrim(p *part, pool ration.Pool) ration.Scope {
+	lasting := s.now.Sub(p.fullSince) >= deadlines.Gap
+	newcomers, _ := pool.LoadOf(ration.Newcomers)
+	// After a pause of this gateway's, its channels count twice, since their publishers have sent them to others too.
+	woken := s.now.Sub(s.wokeAt) < deadlines.Gap
+	switch {
+	case !woken && (lasting || pool.Load-newcomers > plainOverload):
+		return ration.Everybody
+	case lasting || pool.Load > plainOverload:
+		return ration.Newcomers
+	}
+	return ration.Nobody
 }
 
 // bearableWait is the longest wait for room that calls for no deeper trim. In a slight shortage a backlog is worked off slowly,

@@ -2,12 +2,15 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/ration"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A network is several gateways' schedulers that share their workers' credit and CPU. Channels are numbered from the oldest.
@@ -158,4 +161,25 @@ func TestAFleetThatOverstatesItsCapacityLosesNoSegment(t *testing.T) {
 		n.run(2 * time.Minute)
 		require.Less(t, n.oldestTrimmed(t), 32)
 	}
+}
+
+func TestWorkersThatBoastDoNotDelayATrim(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "many segments were late") {
+		return
+	}
+	w := warm(t, 24)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	for _, f := range w.fleet[:2] {
+		f.capacity, f.overstated = believedTimes*f.capacity, believedTimes-1
+	}
+	w.offer(250, 6*time.Second, w.stream)
+	for _, f := range w.fleet[16:24] {
+		f.frozen = true
+	}
+	w.offer(250, 6*time.Second, w.stream)
+	later := w.offer(250, 10*time.Second, w.stream)
+	w.offer(250, segmentTime+deadlines.Gap, w.stream)
+	late := slices.DeleteFunc(slices.Clone(later), func(o *outcome) bool { return o.wait < time.Second })
+	require.Less(t, len(late), len(later)/10, "many segments were late")
 }

@@ -74,7 +74,9 @@ The likely cause is that they came while half-empty cores overstated the room, a
 | Two busy loops start on one worker | 6 of 10 | 7 of 9; the two newest left |
 | Five do, and take a fifth of the fleet | | 3 of 8, and no gap. The three newest gave way, and two older ones each lost one rendition of one segment |
 | One worker loses 2 of its 5 cores | | 5 of 9, and no gap. The four newest gave way |
+| The same with four gateways | | 3 of 10, and no gap. The six newest gave way, two of them for 6 s at most, and an older one lost one rendition of one segment |
 
+So the order holds, but more than a third lose something. A worker takes about 4 s to see the loss, and the backlog of that time costs the extra channels.
 The parts of the plan were not run one by one. The wrong guesses below show what some of them are worth.
 
 **Simulated workers**, on ten cores, one run each. All targets are met after, with no gap.
@@ -83,6 +85,7 @@ The parts of the plan were not run one by one. The wrong guesses below show what
 |---|---|---|
 | `overload` at two fifths of its size: whole over the capacity | 0.917 | 0.937 |
 | `flood`: refused, and the p99.9 of those on air | 208, 289 ms | 181, 255 ms |
+| `fleet-lost`: trimmed segments | 9,655 | 10,567 |
 | `starved`, on five cores: incomplete | 35,968 | 33,997 |
 
 ## The yardstick
@@ -124,6 +127,14 @@ With nothing idle and no overhead but checks, ladders would have 91%. So the fle
 | No hedge for lag past a load of 0.8, in any fleet | In `flood`, the p99.9 of the channels on air went from 289 to 947 ms. Only a small fleet is filled by a few checks |
 | Admit by the reports alone | They count a channel for 3 s after its last segment began, so `flood` refused 556 segments in place of 208. Reports now decide only within three ladders of what the credit shows |
 | Take the lowest target of any gateway | One on a sick machine could have made all trim. Another's word now trims only to 0.90 |
+| Count unreported credit only if no gateway is heard | With two of three gateways cut off from each other, a surge was admitted past the fleet, and 97 and 181 established segments were trimmed |
+
+## Open: workers that boast
+
+Two of 24 workers state four times their capacity, and eight others are lost. The load then seems safe, and the boasters seem empty.
+In the scheduler's simulation, 804 of 1,250 later segments waited over a second, and some were gaps. The old budget had 707, with 38 gaps.
+Bearing no wait once more than eight segments queue gave 621, with 27 gaps, and ending the patience at a wait of 2.4 s changed nothing more. Neither was kept.
+A gateway should probably believe only the capacity that it has seen a worker deliver. `TestWorkersThatBoastDoNotDelayATrim` is marked.
 
 ## The backlog of a lost fleet
 
