@@ -39,3 +39,19 @@ A floor of 9% in place of 15% did not help: in two paired runs the peak stayed a
 The shares of the first 4096 MB stay, since single uploads and connections need them, and the rest goes 11 to 4. With 6500, two gateways carried 100 channels each with no refusal.
 
 The default of 4096 held about 55 channels on any machine. It is now half of the machine, and not more, because the deployment guide lets nodes share one.
+
+## Since both holders keep a removed segment
+
+[That fix](../../bugs/viewers/removed-segment-lost-with-gateway.md) raised the floor from 31 MB a channel to 41: two copies of 1.4 MB every 2 s, for 29.5 s. A later target of 45 was set against the old floor, and is missed.
+
+One run each, of 100 pushed channels whose viewers ask any gateway. The store held 43 MB a channel. The figure is the largest gateway's peak over its channels, with about 60 MB of the program's own.
+
+| | MB a channel | Kept |
+|---|---|---|
+| `0855db6f`, four gateways | 63 | |
+| A copy that was fetched for a viewer stays for 4 s, and not for its whole window | 59. Those copies fell from 5.3 to 1.6 | Yes. A later viewer has it fetched again |
+| The same on two gateways, which fetch nothing | 53 | |
+| The heap grows by 7% between collections | 3 less, for about 1% more CPU | No: it cost 4 to 12% [before](gateway-wakings.md), and reaches no target |
+| `window: 10s`, on four gateways | 48 | An operator's choice |
+
+Only holding less would reach 45. The second holder could keep one parity of several gateways' removed segments, in place of a copy of each. With four, that is 8 MB a channel less, by arithmetic. It was not built.

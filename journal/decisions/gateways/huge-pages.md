@@ -26,3 +26,8 @@ That is 10% less. It is a gain only where the kernel gives huge pages on request
 | **`MADV_COLLAPSE` where `mincore` shows seven eighths in use, every 3 s** | Chosen. It covered 84% of a gateway's memory, and its peak was 491 MB beside 485 |
 
 The last needs Linux 6.1. An older kernel refuses it, and nothing changes.
+
+## What it costs
+
+A huge page that the host has not backed yet takes several ms to make. So while the heap grows, this takes 4% of a gateway's CPU at 8 KiB and 14% at real sizes, and later 1 to 2%.
+At real sizes, 85 s after the start, a gateway took 3.4 and 5.2% less in all than one beside it.

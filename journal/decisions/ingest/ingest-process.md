@@ -38,6 +38,9 @@ All runs are `tombola-lab` on four cores of a busy machine, alternating with `08
 
 The medians follow the machine's load, and show nothing. The way to the worker is steadily about 2 ms longer, so "no slower" is missed by that much. Other changes since that release are in these figures too.
 
+A later trial did not find the 2 ms, though nothing had been changed for it. It ran both builds at once on the same cores, with simulated workers. Until a worker had the trailer took 35.5, 36.2 and 35.8 ms against 35.0, 35.1 and 35.2 at 720p30, and 19.0, 12.8 and 18.9 against 18.7, 13.3 and 18.4 at 1080p60.
+Timestamps in both processes put the trailer at the gateway's pipeline 0.35 ms after its cut, and at the worker's link after 0.7. So the hop costs about half a millisecond, which is its wake-ups.
+
 | 50 channels of 6 Mbit/s, simulated workers | `0855db6f` | A gateway's own port | An ingest process |
 |---|---|---|---|
 | Median wait, ms | 87 | 77 | 78; 72; 73 |

@@ -48,7 +48,8 @@ Verdicts are not cached. At three requests in 2 s, a second's caching would save
 | A playlist, with a token | 91, 103, 94 | 8.4 to 8.8 |
 
 The wait is one read of the playlist. Reads share their round trips, so the ledger took about 0.35 cores with a token or without one, as long as playlists were being read.
-A plain reload with a token reads twice. Passing the first view to the route would save those 4 ms, and was not built.
+A plain reload with a token read twice in those runs. It now uses a page whose read began after the request came, which the check has just made. A test counts the reads; it was not timed again.
+The check's own read stays, also behind nginx. Only a lease could replace it, and that would make a revocation rest on clocks.
 
 1,000 viewers with their own tokens made the shipped nginx fetch a segment once. Each request still costs a gateway a check, so by arithmetic a core serves about 7,000 private viewers behind a cache.
 While the ledger is out, a private viewer's requests for old segments wait too, where a public viewer's are served.
