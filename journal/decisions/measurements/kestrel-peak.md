@@ -20,6 +20,7 @@ At real sizes a machine of 4 cores moved 1.35 Gbit/s each way, with 2.5 cores bu
 | A tenth of `kestrel-peak`, on 20 machines | `ec72f97d` | 0 of 36,000 | 0 | 60, 278, 772 | 6.8; 1.5 | |
 | `kestrel-peak`, on 155 | `ec72f97d` | 858 of 360,000 | 171 | 106, 1,280, ∞ | 92; 3.6 | 0.19; 1.1 |
 | The same, once [a slowed gateway moves its channels](../gateways/slowed-gateway.md) | `9197bf6c` | 22 | 2 | 96, 555, 1,720 | 87; 3.7 | 0.15; 1.7 |
+| The same, with a shared plan for the fleet, huge pages and more cores for collections | `a550e482` | 42 | 6 | 135, 865, 3,010 | 91; 3.8 | 0.17; 2.3 |
 | `tenfold`, on 100 machines of 6 cores and 5 of 8 | `b8a776a6` | 86 of 3,600,000 | 50 | 140, 866, 3,110 | 121; 11.3 | 0.16; 2.0 |
 
 The third row also has [other work on the tail](../scheduling/tail.md), and other machines, so the whole gain is not that one change's. I ran `tenfold` before `kestrel-peak` was whole, since what remained had nothing to do with the number of channels.
@@ -27,7 +28,7 @@ The third row also has [other work on the tail](../scheduling/tail.md), and othe
 **The ledger is no longer the limit.** Its busiest node sent 50 Mbit/s, where the release's sent 1,206. A cheat took 2.5 to 4 calls to convict, where it took 34,000. Ten times the channels cost the ledger three times the CPU, and a job cost gateways 1.01 ms.
 
 **What gives way is the slowest machine.** Almost every loss was at a gateway whose host was taking a fifth of a core or more, or in the channels that it held. The first run had eight such gateways, and the second four.
-The median wait is 47 ms of listing and 26 of transcoding. Near p99, listing is 336 ms of 577: the copy and the commit queue behind media in the tunnel. So these machines cannot show the target of 450 ms at p99.9. A tenth of the load on them gave 562 when calm.
+In the second, the median wait is 47 ms of listing and 26 of transcoding. Near p99, listing is 336 ms of 577: the copy and the commit queue behind media in the tunnel. The target is 450 ms at p99.9 when calm, and 1,000 through the failures. The last two runs gave 1,630 and 1,850, and 3,320 and 2,040. A tenth of the load gave 562 and 1,010.
 
 ## Also found
 
@@ -35,3 +36,5 @@ The median wait is 47 ms of listing and 26 of transcoding. Near p99, listing is 
 - Each gateway reported each conviction about six times, since the worker's record goes on changing while its bond is held. The ledger made one event of them. A gateway now reports it at most once a minute.
 - The refusals in the warm-up are admission's pace for the link. All channels start within 2 s, and a gateway lets them in by steps of 5 s, as its copies stay quick. The last were in after about 30 s.
 - With 150 gateways and no channel yet, the playlist groups went from the first node to their own and back every 6 s. That stopped with the first load. Probably the node was full while they all connected, and took an idle group's rate for too much. Not mended.
+- In the last run, one ledger node lost 2.3 of its 4 cores throughout, and went on leading its group. The mean commit took 45 ms, against 14 in the run before. A leader gives way for a slow disk or a full link, but not for this. Not mended.
+- In every run at real sizes, gateways took a sixth to a third more CPU at first than a minute later, while their memory was still growing. A virtual machine's first touch of a page is the likely cost. So the calm minute is not the easy one.
