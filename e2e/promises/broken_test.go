@@ -182,7 +182,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, every other prize is repaid or owed, once",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/pipeline/billing.go", Old: "if abandoned || t.listing > blamedDelay", New: "if true { return charged }\nif abandoned || t.listing > blamedDelay"},
+		{File: "internal/gateway/pipeline/billing.go", Old: "if abandoned || t.listingWasSlow()", New: "if true { return charged }\nif abandoned || t.listingWasSlow()"},
 		{File: "internal/gateway/pipeline/billing.go", Old: "listed, others)", New: "listed[:0], others)"},
 		{File: "internal/ledger/money/fund.go", Old: "a.Owed += b.Prize", New: "a.Owed += 2 * b.Prize"},
 	},
