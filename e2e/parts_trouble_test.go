@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -127,8 +128,18 @@ func TestPartsGoOnWhenEveryWorkerOrLedgerNodeRestartsInMidSegment(t *testing.T) 
 	}
 }
 
-// The cheat is the only worker of the first gateway. So a job of its that is sampled shows nothing, and it tries again.
 func TestAShownPartThatItsReplayRefutesIsWithdrawnAndConvicts(t *testing.T) {
+	t.Parallel()
+	t.Run("its segment is listed", func(t *testing.T) {
+		requireRefutedPartWithdrawn(t, func(a *arrival, next *publisher.Sender) { require.Equal(t, push.Listed, a.pushTo(t, next).outcome) })
+	})
+	t.Run("its segment never ends", func(t *testing.T) {
+		requireRefutedPartWithdrawn(t, func(a *arrival, next *publisher.Sender) { a.sendBy(next) })
+	})
+}
+
+// The cheat is the only worker of the first gateway. So a job of its that is sampled shows nothing, and it tries again.
+func requireRefutedPartWithdrawn(t *testing.T, resend func(*arrival, *publisher.Sender)) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 3})
 	first, next, cheat, others := n.Gateways[0], n.Gateways[1], n.Workers[0], []*cluster.Node{n.Workers[1], n.Workers[2], n.Referees[0]}
@@ -156,15 +167,16 @@ func TestAShownPartThatItsReplayRefutesIsWithdrawnAndConvicts(t *testing.T) {
 	first.Kill()
 	n.Gateways = n.Gateways[1:]
 
-	require.Equal(t, push.Listed, a.pushTo(t, b.via(next)).outcome)
+	resend(a, b.via(next))
 	v := n.viewer(b.channel)
+	v.await(next, partsRendition, a.Position+1)
 	eventually(t, "the wrong part to be withdrawn", func() bool {
 		_, err := v.get(next, fmt.Sprintf("%s/%d.0.ts", partsRendition, a.Position))
 		return err != nil && regexp.MustCompile(`\b410\b`).MatchString(err.Error())
 	})
 	parts := v.parts(next, a.Position)
 	require.Len(t, parts, 6)
-	require.Nil(t, parts[5], "the referee's output went on from the cheat's")
+	require.Nil(t, parts[5], "another output went on from the cheat's")
 	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
 	require.Equal(t, cheat.Key[:], n.inspect().Convictions[0].Worker)
 }

@@ -22,6 +22,7 @@ var errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's s
 // after a fresh read of the ledger, so one that began after the order has not been seen here yet.
 //
 // It also closes the playlists of broadcasts under old keys. Their senders are refused at their next segments, and are told why.
+// And it withdraws what new convictions show to be wrong.
 func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 	causes := map[string]error{}
 	for _, channel := range update.Ended {
@@ -35,6 +36,7 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		// Their segments that have ended would be retried, hedged and checked until their deadlines.
 		time.AfterFunc(orderTime, func() { p.Playlists.Recheck(func(channel string) bool { return causes[channel] != nil }) })
 	}
+	p.withdrawConvicted(update.GetConvictions())
 	for _, channel := range update.Rotated {
 		p.stopBroadcast(channel)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,7 +90,9 @@ func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partE
 	case e.released:
 		t.parts.released = append(t.parts.released, made)
 		p.disputeEarlierParts(t, committed, t.parts.released, part.Expect.Data)
-		if made = following(committed.Parts, t.parts.released); len(made) == 0 {
+		if made = following(committed.Parts, t.parts.released); len(made) == 0 && int(part.Index) < len(committed.Parts) {
+			return nil // The later parts that were shown must be compared too.
+		} else if len(made) == 0 {
 			return playlist.ErrOtherParts
 		}
 	case part.Mark == nil:
@@ -160,19 +161,4 @@ func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, seale
 			return errPartInDoubt
 		}
 	}
-}
-
-// withdraw tells the playlist group, in the background, that bytes which it may have shown are wrong.
-func (p *Pipeline) withdraw(h *proof.Header, hashes []proof.Hash) {
-	p.openTasks.Add(1)
-	go func() {
-		defer p.openTasks.Add(-1)
-		// The group's clock stands still in an outage, so the bytes would be served again after one of any length.
-		for some := range slices.Chunk(hashes, playlist.MaxWithdrawn) {
-			for errors.Is(p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some), playlink.ErrUnavailable) && !p.Peers.Draining() {
-				time.Sleep(checkEvery)
-			}
-		}
-		slog.Warn("withdrew video that a referee found wrong after it was shown", "channel", h.Channel, "position", h.Position)
-	}()
 }

@@ -77,9 +77,20 @@ func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madeP
 	return all
 }
 
+func shownHashes(mismatches []mismatch) (hashes []proof.Hash) {
+	for _, m := range mismatches {
+		hashes = append(hashes, m.shown.Find(m.replay.Name).Hash)
+	}
+	return hashes
+}
+
 // disputeEarlierParts has a referee make each rendition whose replay differs from a shown part, and judge that part's worker.
 func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playlist.CommittedParts, made []madePart, source []byte) {
-	for _, m := range t.mismatches(committed, made, source) {
+	mismatches := t.mismatches(committed, made, source)
+	if len(mismatches) > 0 {
+		t.state.doubted.Store(new(shownHashes(mismatches)))
+	}
+	for _, m := range mismatches {
 		if !slices.Contains(t.parts.disputed, m.replay.Name) {
 			t.parts.disputed = append(t.parts.disputed, m.replay.Name)
 			p.Fleet.DisputeJob(&t.Segment, m.replay.receipt.Job.Profile)
@@ -116,11 +127,7 @@ func (p *Pipeline) withdrawEarlierParts(t *transcoding, listing []rendition) {
 	if len(t.parts.disputed) == 0 {
 		return
 	}
-	var wrong []proof.Hash
-	for _, m := range t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data) {
-		wrong = append(wrong, m.shown.Find(m.replay.Name).Hash)
-	}
-	if len(wrong) > 0 {
+	if wrong := shownHashes(t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data)); len(wrong) > 0 {
 		p.withdraw(t.Header, wrong)
 	}
 }

@@ -55,6 +55,8 @@ type channelState struct {
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
 	noted   atomic.Pointer[notedSegment]
+	// doubted has the last parts of another gateway that differed from their replay here.
+	doubted atomic.Pointer[[]proof.Hash]
 	// shown is a position before which the playlist is known to have shown all.
 	shown atomic.Uint64
 	// lastBound is the bound on its last segment's renditions.
