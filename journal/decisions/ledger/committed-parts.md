@@ -81,7 +81,7 @@ All of those cuts together would still leave over 50%. With filler, the signatur
 | 1,000 | 0.64 | 316 | 6.9, 31 | 6.2, 33 |
 | 3,000 | 0.74 | 502 | 10.4, 111 | 9.3, 110 |
 
-One run of `half-kestrel-low-latency`, for 30 s on 32 quiet cores, had no incomplete segment and no stall. Its waits were 41, 98 and 239 ms at p50, p99 and p99.9, and gateways took 9 cores.
+One run of `half-kestrel-low-latency`, for 30 s on a busy host of 32 cores, had no incomplete segment and no stall. Its waits were 41, 98 and 239 ms at p50, p99 and p99.9, and gateways took 9 cores.
 
 ## How it was tested
 
