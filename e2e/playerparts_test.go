@@ -226,7 +226,7 @@ func testPackageWithParts(p platformPage) {
 		"the proof has no receipt for rendition":            cacheThat(honest, func(r *partRequest) { r.rendition = "audio" }),
 		"the proof is not for channel":                      cacheThat(honest, func(r *partRequest) { r.folder = "/hls/sport" }),
 	}
-	for _, how := range []string{"element", "loader"} {
+	for _, how := range []string{"element", "lowLatencyLoader"} {
 		p.watch(how, key, gateway, "news", "")
 		good := p.await("parts, by the "+how, func(v viewing) bool { return v.Parts > 12 && v.Played > 3 })
 		require.Empty(t, slices.Concat(good.Refusals, good.Errors))

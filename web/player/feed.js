@@ -172,8 +172,8 @@ export class Feed {
     if (awaited) this.#noteWait(playlist.entries[awaited.position - playlist.first]);
     const position = this.#place(playlist);
     const entry = playlist.entries[position - playlist.first];
+    if (entry && !this.#open && this.#viewer.full()) return false;
     if (entry && (await this.#take(step, entry, best, others))) return true;
-    if (entry && !entry.open) return false;
     if (playlist.next < position) await this.#noticeRestore(step, playlist);
     await this.#lookElsewhere(step, best, position);
     return false;
@@ -202,24 +202,39 @@ export class Feed {
    * @param {string[]} others
    */
   async #take(step, entry, best, others) {
-    if (!this.#open && this.#viewer.full()) return false;
     if (entry.discontinuity || entry.gap) this.#ladderDueAt = Math.min(this.#ladderDueAt, this.#grewAt);
 
     const found = entry.gap ? await this.#findElsewhere(step, others, entry) : { rendition: best, entry };
-    if (!found) {
-      if (entry.open) return false; // It may yet be listed whole.
-      this.#missing = { cause: "gaps", at: performance.now() };
-      this.#viewer.onGap(entry.position);
-    } else if (this.#ladder.soundOnly && found.rendition !== audioRendition && !this.#open) {
-      this.#missing = { cause: "silent", at: performance.now() };
-    } else if (found.entry.open) {
-      if (!this.#open?.previous) this.#open = new OpenSegment(found.rendition, found.entry);
-      return found.entry.parts > this.#open.index && this.#takePart(step, this.#open);
-    } else {
-      await this.#takeSegment(step, found.rendition, found.entry);
-    }
+    if (!found && entry.open) return false; // It may yet be listed whole.
+    if (!found) return this.#leaveOut(entry.position, "gaps");
+    const lacksSound = this.#ladder.soundOnly && found.rendition !== audioRendition;
+    if (lacksSound && !this.#open) return this.#leaveOut(entry.position, "silent");
+    if (found.entry.open) return this.#takeListedPart(step, found.rendition, found.entry);
+    await this.#takeSegment(step, found.rendition, found.entry);
     this.#moveTo(entry.position + 1);
     return true;
+  }
+
+  /**
+   * @param {number} position
+   * @param {"gaps" | "silent"} cause
+   */
+  #leaveOut(position, cause) {
+    this.#missing = { cause, at: performance.now() };
+    if (cause === "gaps") this.#viewer.onGap(position);
+    this.#moveTo(position + 1);
+    return true;
+  }
+
+  /**
+   * Takes an open segment's next part, if the playlist has that. The rendition can change until a part has come.
+   * @param {AbortSignal} signal
+   * @param {string} rendition
+   * @param {Entry} entry
+   */
+  #takeListedPart(signal, rendition, entry) {
+    if (!this.#open?.previous) this.#open = new OpenSegment(rendition, entry);
+    return entry.parts > this.#open.index && this.#takePart(signal, this.#open);
   }
 
   /** @param {AbortSignal} signal */

@@ -28,9 +28,8 @@ function element({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
   return { video: player.video, holder: player, close: () => player.remove() };
 }
 
-function loader({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
-  const path = name.includes(".") ? `vod/${name}/index.m3u8` : `hls/${name}/index.ll.m3u8`;
-  const src = `${gateway}${token && `/t/${token}`}/${path}`;
+function loader({ key, gateway, name, token }: Wanted, seen: Seen, index = "index.m3u8"): Viewer {
+  const src = `${gateway}${token && `/t/${token}`}/${name.includes(".") ? "vod" : "hls"}/${name}/${index}`;
   const verifier = new Verifier({
     networkKey: key,
     src,
@@ -45,17 +44,19 @@ function loader({ key, gateway, name, token }: Wanted, seen: Seen): Viewer {
   return { video, holder: verifier, close: () => (hls.destroy(), video.remove()) };
 }
 
+const lowLatencyLoader = (wanted: Wanted, seen: Seen) => loader(wanted, seen, "index.ll.m3u8");
+
 let viewer: Viewer | undefined;
 let seen: Seen;
 addEventListener("error", ({ message }) => seen.Errors.push(message));
 performance.setResourceTimingBufferSize(10_000);
 
 Object.assign(window, {
-  watch(how: "element" | "loader", wanted: Wanted) {
+  watch(how: "element" | "loader" | "lowLatencyLoader", wanted: Wanted) {
     viewer?.close();
     [viewer, seen] = [undefined, { Verified: 0, Parts: 0, Refusals: [], States: [], Errors: [] }];
     performance.clearResourceTimings();
-    queueMicrotask(() => (viewer = { element, loader }[how](wanted, seen)));
+    queueMicrotask(() => (viewer = { element, loader, lowLatencyLoader }[how](wanted, seen)));
   },
   renew: (token: string) => viewer && (viewer.holder.token = token),
   report() {

@@ -38,6 +38,7 @@ Each gateway in turn was killed, and later frozen for 4.3 s. Workers were frozen
 - **A shorter limit on the backlog** hid a gap, and skipped a good segment after it. An existing test caught that, and the limit is as it was.
 - **A cache that was stuck on `.ll.m3u8`** was never left, because the player checked it by the other playlist.
 - **A hole of 2 s after a gap** looked like the player's doing. The builtin engine copies its source, whose keyframes had drifted off the segments' starts. With ffmpeg, 20 gaps left none.
+- **The picture stepped back by one frame** in two of seven runs in which a proxy replaced parts. That was not traced. The seek that ends a stall is a guess.
 
 ## Stock players
 
