@@ -41,3 +41,4 @@ Both tests were written first, and all 12 of their cases failed. `TestEveryDiskM
 It also showed that a backup went on reporting a store's failure after the outage, since it had no more turns at the store.
 
 `scenarios/recording-disks.yaml` wipes all three recorders in turn while MinIO is down, with gateways and ledger nodes failing too. In one run of 8,054 segments, none was lost.
+`recording-outage.yaml` lost none of 26,055. In `recording-full-bitrate`, the recorders took 0.124 cores, against 0.092 to 0.115 before. That run had only two busy cores, and its gateways refused 9% of the segments, so it comes to about 425 channels for a core.
