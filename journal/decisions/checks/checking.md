@@ -66,3 +66,47 @@ as from an honest machine that is too slow, and P8 forbids taking from that one.
 
 Checks were meant to run whatever the cap. Then a worker could ask any price and be paid it for checks. A check that finds nobody within
 the cap goes to a referee instead, unpaid.
+
+## A cancelled copy that does not answer
+
+If it had the whole source, its job gets a spot check: at once if its worker is silent or its link has ended, or else after 1 s.
+When no referee has room, the check becomes a second attempt. That copy's link is then ended after 1 s, and its result is asked for once the listing is decided.
+
+## Every rule that hides the sample
+
+- A job is sent first, and its coins are flipped afterwards, by ChaCha8 under a secret seed from `crypto/rand`.
+- A check runs alongside, and is sent each chunk after the first worker is. It never slows that worker's chunks.
+- Only receipts are compared. A wrong chunk has no effect that its worker could see before it has signed.
+- A worker that waits past its time, and is not cancelled, learns that no referee has its job. So its coins are flipped again.
+- Every copy that could be listed alone has its own flip, hedges too. Losing a copy never waives a check.
+- Second attempts are paid from their own books, bought ahead, so they leave no gaps between the offsets of first attempts.
+- Those books are cut from up to 16 lanes at random, so two neighbouring tickets do not show that no check came between them.
+
+In the scenario `sample-leak`, two groups of workers each pool all that they see, and mark the jobs that look unchecked. Once a group's own checks
+are taken out, another worker should have run 3.1% of those. It was 3.4% (52 of 1,544) for the group that reads tickets, and 4.1% (72 of 1,738) for the one
+that times chunks. Against a build that pays checks from the same book, the first group's rate is under 1.8%. `go test ./e2e/lab -run 'Leak'` runs both, at 99.9% confidence.
+
+## Each strategy, measured
+
+One run of `scenarios/cheats.yaml`, on 22 cores of an AMD EPYC that other work shared: 2,000 channels for 600 s, on 360 honest workers and 60 cheating keys. A bond at the usual rate was 400,000.
+
+| Strategy | Keys | Convicted | Tried | Published | Pay less bonds lost |
+|---|---|---|---|---|---|
+| Always wrong, from the start | 3 | 3 | 20 | 0 | −1,200,000 |
+| Always wrong, once trusted | 3 | 3 | 31 | 14 | −1,200,000 |
+| One job in ten, once trusted | 3 | 3 | 12 | 7 | −1,200,000 |
+| Once trusted, and again under new keys | 8 | 8 | 84 | 36 | −3,200,000 |
+| Random bytes | 2 | 2 | 18 | 0 | −800,000 |
+| Answers at once | 2 | 2 | 24 | 12 | −800,000 |
+| Replays another result | 2 | 2 | 7 | 0 | −800,000 |
+| Oversized replies | 2 | 2 | 4 | 0 | −800,000 |
+| Lies only as the second copy | 3 | 3 | 4 | 0 | −1,200,000 |
+| Colludes where it holds both copies | 10 | 3 | 105 | 51 | −1,195,594 |
+| The same, at a lower rate and claiming 1,000 cores | 2 | 1 | 40 | 38 | −358,372 |
+| Cheats where the job looks unchecked | 4 | 3 | 62 | 56 | −1,197,732 |
+| Sends a wrong chunk, and watches for a reaction | 3 | 3 | 96 | 1 | −1,200,000 |
+| Guesses the sample from the timing of chunks | 3 | 3 | 22 | 16 | −1,200,000 |
+| Does nothing | 2 | 0 | 196 | 0 | 0 |
+| Endless replies | 2 | 0 | 127 | 0 | 0 |
+| Sends wrong chunks, and never signs | 2 | 0 | 213 | 0 | 0 |
+| Claims 1,000 cores, and offers none | 4 | 0 | 0 | 0 | 0 |

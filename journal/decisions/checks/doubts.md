@@ -25,3 +25,8 @@ What is left is to keep wrong pictures out, by checking the whole channel for a 
 
 That used to end the link, and with it the worker's tasks for other channels. A publisher could cause it. The bytes are now dropped, and the task fails as if its engine had:
 the worker is blamed only if others then make every rendition. The link still ends at the protocol's own limit of 32 MiB, which no source explains.
+
+## Which doubts are heard
+
+A referee that is connected hears those that it has room for within 30 s. The gateway files the rest in the docket, or a random sample if they are many.
+Nodes take them in after all disputes, and a full node keeps a random sample of each worker's.

@@ -68,3 +68,8 @@ A segment that is sent again has every job checked anyway, so those bytes then n
 
 I first asked, at every poll of every offer, whether the node would keep each piece. On a full docket that is a pass over 4,096 records, for up to 32 pieces, ten times a second for each gateway.
 It is now asked only of the piece whose turn it is.
+
+## What a full docket keeps
+
+Disputes that have a ruling go first. The rest of the room is shared out among the accused, and a worker's share among the workers that it differed from.
+Each such pair keeps its oldest disputes, and a referee takes the pairs in turn. It takes up whatever has been open for 4 s, and closes a dispute whose evidence no node has kept.

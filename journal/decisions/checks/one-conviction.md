@@ -48,3 +48,9 @@ The disputing gateway learnt from its call's answer whether the conviction was f
 - The referee still files one verdict for each segment, also against a convict. After an absence it has a backlog: 7.2 calls for each cheat after 12 s. To skip them would save little,
   and a gateway that was cut off could then convict a worker again, after an overturn, for a segment that the ledger had never noted.
 - During elections a call is tried on several nodes. With the ledger starved of CPU, runs had 4.7 to 10.1 calls for each cheat.
+
+## A verdict's way to the ledger
+
+A referee writes its verdict to `worker.dir`, waiting at most 0.5 s for that disk, and keeps it there until the ledger has it.
+If the ledger does not show the ban, gateways file it in turns, within 2 s. One that cannot reach the ledger passes it to the others, both directly and, under its signature, through its workers.
+A gateway that missed the verdict reads bans four times a second.

@@ -196,3 +196,25 @@ From comparing `docs/` with the tests' names and searching their text, so a test
 | `architecture` | Links take no TLS older than 1.3. |
 | `viewers` | A real CDN works with these headers. A plain `go build` plays with libraries from their CDN; only the pins are checked. |
 | All | The measured costs and times. They come from benchmarks and lab targets, which `make test` does not enforce. |
+
+## What the rules take as fact
+
+A cut counts only for the links that it crossed, and a narrow link only while it was over 80% busy. A lossy link adds three of TCP's timeouts to a message.
+
+| Question | Answer |
+|---|---|
+| When did a result arrive? | Within 500 ms of being sent, or of the end of a stall that its worker recorded on that link. A pause at either end, or a full link, holds it until 1 s after that ends. A cut holds it for twice the cut's length and 1 s. |
+| Was it earned? | Yes, unless it may have been lost with its link, or crossed a cancel and arrived after its rendition was listed. No listing comes before all of its outputs were made. A late result is earned too if 20 that were never cancelled came before it on that connection. |
+| Is a task with no result owed anything? | Only if a referee said that its source does not decode. |
+| Was a second run a check? | Yes, if both runs began too early for a hedge: within 100 ms of the header, and within half the quickest honest run. The listed output then needs two makers, or a referee. If they are its only two, both results were earned. |
+| Whose source was a task for? | The broadcaster's, if its trailer names those bytes. Otherwise the gateway closed it. Results and purchases are compared only within one source. |
+| When is a position with no trailer due? | 6 s after its nominal end. If the sender vanished, that end is at most one segment after the first task. |
+| Was a source closed for cause? | Yes, if its sender stopped, signed other bytes, or was silent for 3 s. |
+| What is a ticket's price? | The worker's rate on the ledger, for the channel's picture and the frames, pre-roll and duration in the trailer. Any more of a ticket must be void. A closed source may name no more than had been captured and sent by then. |
+| How long may a drawn book wait for voids? | 19 s and four rounds after its draw, or after its gateway was last out of the ledger's reach. Never longer than `book_rounds`. |
+| When was a cheat caught? | When a referee's two runs agreed against it, whether or not the referee could tell anyone. |
+| Was a rendition bought again? | Yes, if two gateways bought it, even at the same time. Also if a gateway started a run after right results from two operators and let it finish, or ran every rendition again after a failed push. |
+| May an account bear a prize? | Yes, if the ticket's job was listed and its gateway can have listed it. Also if its sender stopped, signed other bytes, sent what does not decode, or was 0.5 s late. |
+| When was real video ingested? | When a worker first had its trailer, and at most 1 s after its last frame unless its gateway was slow, or any had had a fault or a cut. |
+| Which real output is right? | For a sample, the one that the lab makes again. For the rest, the first that an honest worker gave. |
+| Could the gateway have listed its work? | Not if the segment was over 6 s old or already decided. Nor if the gateway had lost every ledger node, or every other gateway, until the segment was due. |

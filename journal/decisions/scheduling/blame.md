@@ -19,3 +19,10 @@ A worker whose own engine is broken is still set aside, after three segments. Af
 A refusal for lack of room counted as a failure if it was read more than 230 ms after the task left, though the delay can be the gateway's or the link's. I looked for a test by order
 instead of by time: an honest worker says "full" before any message that shows it has seen the task. A liar can simply not show that, so it proves nothing. The limit of 16 empty offers
 between deliveries already stops a liar, and the time limit went with nothing in its place.
+
+## The rules of ejection
+
+At three failures a worker is ejected, for 1 s and then twice as long each time, up to a minute. It is then on trial: it gets one attempt at a time,
+and only checks while others have room, until one succeeds. Four successes cancel a failure. Eight failures among one operator's workers put them all on trial.
+A failure of its engine counts only if other workers then make every rendition of that segment, so a bad source harms no worker.
+Lateness counts only if another worker delivers the job first. A job that the gateway or the sender held up for 2 s does not count.
