@@ -110,3 +110,8 @@ One run of `scenarios/cheats.yaml`, on 22 cores of an AMD EPYC that other work s
 | Endless replies | 2 | 0 | 127 | 0 | 0 |
 | Sends wrong chunks, and never signs | 2 | 0 | 213 | 0 | 0 |
 | Claims 1,000 cores, and offers none | 4 | 0 | 0 | 0 | 0 |
+
+## A referee's two runs
+
+For a dispute it runs the job alone, and then beside the renditions that the worker made, so that the conditions differ.
+It convicts only if both runs agree, their output passes the structural check, and the source has no damage.

@@ -141,3 +141,29 @@ Decoding at 4.4, encoding at 9.2 and 40 for a start fitted better, and the estim
 
 From the third run on, the floor has the engine's flag for the scaler. These were not run in turn with the build before, and plain ffmpeg's own CPU moved by two fifths between them.
 5.1 is lower for its pipes. In one process and on one core with plain ffmpeg, its ladder took 1/1.6 of plain's CPU, as 9.0's does. But one thread cannot keep up, and at 1080p60 the three processes take about two fifths more.
+
+## The picture of each clip
+
+Each segment has a fresh encoder that cannot look ahead. This is how it compares with one continuous x264 on `veryfast`, at the same bits.
+Figures are dB of luma, as the mean of the four default renditions. The aims are a PSNR of 0, an SSIM of −0.5, and no rendition's SSIM under −0.8. Bold figures miss.
+
+| Eight seconds of | PSNR | SSIM | Worst SSIM |
+|---|---|---|---|
+| *Not used for tuning* | | | |
+| A hand-held camera indoors | +1.36 | +0.19 | −0.04 |
+| A phone, 1080p30 | +0.68 | +0.11 | +0.01 |
+| Cyclists in traffic | +0.13 | −0.35 | −0.56 |
+| OpenArena, 720p30 | +0.11 | −0.28 | −0.47 |
+| *Used for tuning* | | | |
+| A hand-held camera close to a bird | +0.81 | +0.15 | −0.03 |
+| A box in the hand | +0.49 | −0.31 | −0.44 |
+| OpenArena, 1080p60 | **−0.15** | −0.24 | −0.43 |
+| A fixed camera over a street | **−0.26** | **−0.51** | −0.66 |
+| An animated film | **−0.60** | **−0.62** | −0.65 |
+| A still 1080p desktop of small text | +1.98 | +1.46 | +0.75 |
+| The same, scrolling | **−0.36** | −0.42 | −0.65 |
+| A screencast with a webcam | **−4.1** | **−5.7** | **−7.6** |
+
+The screencast is at 54 to 57 dB, where the engine leaves half of its bits unspent. Scrolling text sharpens visibly at each keyframe.
+
+The command is `go test ./internal/worker/engine -run - -bench Picture -benchtime 1x -args -pictures A.mp4,B.mp4`, with ffmpeg 9.0.2.
