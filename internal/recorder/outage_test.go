@@ -54,6 +54,7 @@ func TestALiveRecordingIsServedWhileTheStoreIsDownAndItsOwnerFails(t *testing.T)
 		name string
 		fail func(owner, backup *node)
 	}{
+		{"it restarts", func(owner, _ *node) { owner.kill(); owner.start() }},
 		{"it dies", func(owner, _ *node) { owner.kill() }},
 		{"it restarts alone", func(owner, backup *node) { backup.kill(); owner.start() }},
 		{"both restart", func(owner, backup *node) { owner.kill(); owner.start(); backup.start() }},
