@@ -66,7 +66,7 @@ func Export(ctx context.Context, network proof.Key, id string, from Files, folde
 		}
 	}
 	check.files = copying(from, folder)
-	return check.run(ctx)
+	return check.runAcrossWithdrawals(ctx)
 }
 
 // copying writes each file that is read. It does not fetch a segment again that an earlier export has written.

@@ -54,6 +54,9 @@ func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) erro
 	}
 	for _, v := range index.Variants {
 		if !slices.ContainsFunc(recorded, func(name string) bool { return v.URI == c.playlistFile(name) }) {
+			if slices.ContainsFunc(c.manifest.Withdrawn, func(w proof.Withdrawn) bool { return v.URI == c.playlistFile(string(w.Rendition)) }) {
+				return fmt.Errorf("%s %w", library.IndexFile, errListsWithdrawn)
+			}
 			return fmt.Errorf("%s lists %q, which is not one of the recording's renditions", library.IndexFile, v.URI)
 		}
 	}
@@ -80,6 +83,9 @@ func (c *recordingCheck) matchingMedia(ctx context.Context, rendition string) (*
 	growing := !c.manifest.Ready && !c.now.IsZero()
 	media, err := c.readMedia(ctx, rendition)
 	for began := time.Now(); err == nil; {
+		if c.listsWithdrawn(media) {
+			return nil, fmt.Errorf("%s %w", c.playlistFile(rendition), errListsWithdrawn)
+		}
 		mismatch := c.compareLength(media)
 		if mismatch == nil {
 			return media, nil

@@ -93,14 +93,11 @@ func recordingURL(place string) (u *url.URL, id string) {
 func Recording(ctx context.Context, opts RecordingOptions) (RecordingReport, error) {
 	check := recordingCheck{network: opts.Network, sample: opts.Segments}
 	if u, id := recordingURL(opts.Place); u != nil {
-		got, err := get(ctx, u, maxRecordedPlaylistBytes)
-		if err != nil {
-			return RecordingReport{}, err
-		}
-		check.files, check.id, check.now = filesAt(got.from), id, cmp.Or(opts.Now, time.Now())
+		check.startURL, check.id, check.now = u, id, cmp.Or(opts.Now, time.Now())
 		check.startAt(path.Base(u.Path))
-		check.startText = got.body
-	} else if filepath.Ext(opts.Place) == ".m3u8" {
+		return check.runAcrossWithdrawals(ctx)
+	}
+	if filepath.Ext(opts.Place) == ".m3u8" {
 		check.files = filesIn(filepath.Dir(opts.Place))
 		check.startAt(filepath.Base(opts.Place))
 	} else {
@@ -116,8 +113,9 @@ type recordingCheck struct {
 	id string
 	// now is zero unless the recording may be live.
 	now time.Time
-	// only is the rendition to check, if not all. startText is the playlist that the user named, if it has been fetched.
+	// only is the rendition to check, if not all. startURL is the playlist that the user named, if any, and startText what it brought.
 	only        string
+	startURL    *url.URL
 	startText   []byte
 	forChromium bool
 	sample      int
@@ -133,6 +131,13 @@ func (c *recordingCheck) startAt(playlist string) {
 }
 
 func (c *recordingCheck) run(ctx context.Context) (report RecordingReport, err error) {
+	if c.startURL != nil {
+		got, err := get(ctx, c.startURL, maxRecordedPlaylistBytes)
+		if err != nil {
+			return report, err
+		}
+		c.files, c.startText = filesAt(got.from), got.body
+	}
 	if err := c.readSigned(ctx); err != nil {
 		return report, err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,6 +102,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 
 	file := func(entry int) string { return recordingtest.SegmentFile("480p", entry) }
 	const list, info = "480p.m3u8", "#EXTINF:2.000,\n"
+	var waiting sync.WaitGroup // Each failure waits for a newer manifest.
 	for name, c := range map[string]struct {
 		tamper func(exported)
 		want   string
@@ -129,7 +131,7 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 		"a page that is edited": {func(e exported) { e.replace("0-7.page", "480p", "481p") }, "page 0 is not the one"},
 		"an edited manifest":    {func(e exported) { e.replace("manifest", "\x04news", "\x04nows") }, "not signed"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		test := func(t *testing.T) {
 			e := exported{t, t.TempDir()}
 			require.NoError(t, os.CopyFS(e.folder, os.DirFS(whole.folder)))
 			c.tamper(e)
@@ -138,8 +140,10 @@ func TestEveryChangeToARecordingIsFound(t *testing.T) {
 				require.Error(t, err)
 				require.Regexp(t, c.want, err.Error())
 			}
-		})
+		}
+		waiting.Go(func() { t.Run(name, test) })
 	}
+	waiting.Wait()
 
 	asItWasEarlier(whole)
 	live, err := checkRecording(t, whole.serve(id), 10*time.Second)
