@@ -68,7 +68,8 @@ type channel struct {
 	savedTip recording.Tip
 
 	withdrawals withdrawals
-	withdrawing bool
+	// withdrawing says that storeWithdrawals is running, and withdrawingFromClips that withdrawFromClips is.
+	withdrawing, withdrawingFromClips bool
 }
 
 // apply takes the channel's part of a feed, and returns the segments that are new.

@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -85,7 +84,7 @@ func (r *Recorder) saveWithdrawals(channel recording.Channel) {
 	}
 }
 
-// storeWithdrawals applies the pending ones to the store. Each is done once that has worked after its segment was stored.
+// storeWithdrawals applies the pending ones to recordings, and then to clips. Each is done once both have worked after its segment was stored.
 func (r *Recorder) storeWithdrawals(c *channel) {
 	r.mu.Lock()
 	pending, stored, date := c.withdrawals.pending, c.stored, r.date
@@ -93,20 +92,38 @@ func (r *Recorder) storeWithdrawals(c *channel) {
 		stored = c.next // The rest was listed while recording was off.
 	}
 	r.mu.Unlock()
-	ctx, cancel := context.WithTimeout(r.life, storeLimit)
-	defer cancel()
-	err := r.Library.Withdraw(ctx, c.Channel, pending, date)
+	err := r.Library.WithdrawFromRecordings(r.life, c.Channel, pending)
+
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.withdrawing, c.tipRead = false, time.Time{} // The recording may have another pack now.
 	if errors.Is(err, recording.ErrExists) {
 		c.nextRepair = time.Time{}
 	}
+	var outOfRecordings []recording.Withdrawal
+	if err == nil {
+		outOfRecordings = slices.DeleteFunc(slices.Clone(pending), func(w recording.Withdrawal) bool { return !w.Before(stored) })
+	} else {
+		slog.Debug("a withdrawal has yet to reach a recording", "channel", c.Name, "error", err)
+	}
+	if !c.withdrawingFromClips {
+		c.withdrawingFromClips = true
+		go r.withdrawFromClips(c, pending, outOfRecordings, date)
+	}
+}
+
+// withdrawFromClips runs by itself, since it can take minutes, which a later withdrawal from a recording must not wait for.
+// If it works, those that are out of the recordings too are done.
+func (r *Recorder) withdrawFromClips(c *channel, pending, outOfRecordings []recording.Withdrawal, date uint64) {
+	err := r.Library.WithdrawFromClips(r.life, c.Channel, pending, date)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c.withdrawingFromClips = false
 	if err != nil {
-		slog.Debug("a withdrawal has yet to reach the store", "channel", c.Name, "error", err)
+		slog.Debug("a withdrawal has yet to reach a clip", "channel", c.Name, "error", err)
 		return
 	}
 	c.withdrawals.pending = slices.DeleteFunc(slices.Clone(c.withdrawals.pending), func(w recording.Withdrawal) bool {
-		return w.Before(stored) && slices.Contains(pending, w)
+		return slices.Contains(outOfRecordings, w)
 	})
 }

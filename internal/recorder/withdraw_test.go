@@ -1,12 +1,17 @@
 package recorder_test
 
 import (
+	"context"
+	"io"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -71,5 +76,56 @@ func TestAWithdrawalShowsInALiveRecordingWithinTwoSeconds(t *testing.T) {
 		})
 		w.requireWhole("a")
 		require.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+	})
+}
+
+// storeClip writes a ready clip of one entry of channel "a", as of now.
+func (w *world) storeClip(number uint32, entry recording.Entry) recording.Ref {
+	store, blobs := &recording.Store{Bucket: w.store.bucket}, map[proof.Hash][]byte{}
+	store.Create = func(ctx context.Context, key string, parts [][]byte) error {
+		return store.Bucket.WriteAll(ctx, key, slices.Concat(parts...), nil)
+	}
+	copyBlob := func(b recording.Blob, _ bool) {
+		body, err := store.Open(w.t.Context(), refOf("a", 1), b)
+		require.NoError(w.t, err)
+		defer body.Close()
+		blobs[b.Hash], err = io.ReadAll(body)
+		require.NoError(w.t, err)
+	}
+	copyBlob(entry.Proof())
+	for _, r := range entry.Listing.Renditions {
+		copyBlob(entry.Rendition(r.Name))
+	}
+	draft := recording.Begin(refOf("a", recording.FirstClip+number), false).Draft()
+	draft.AddRungs(ladder)
+	draft.NoteDate(uint64(time.Now().UnixMilli()))
+	draft.Add(entry, 0, blobs)
+	pack := draft.Sign(w.network.Key(), w.nodes[0].id, true)
+	require.NoError(w.t, store.Write(w.t.Context(), pack))
+	return pack.Ref
+}
+
+func TestAWithdrawalReachesTheOldestOfManyClipsAndHoldsUpNoRecording(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		var oldest recording.Ref
+		w.during(2*time.Minute, func() {
+			time.Sleep(45 * time.Second)
+			entries := w.recordings("a")[0].entries
+			oldest = w.storeClip(0, entries[14])
+			for number := range uint32(1000) {
+				w.storeClip(1+number, entries[0])
+			}
+			want := w.withdraw(14)
+			time.Sleep(10 * time.Second)
+			want = append(want, w.withdraw(20)...)
+			time.Sleep(2 * time.Second)
+			assert.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn, "the stored recording waits for the clips")
+		})
+		time.Sleep(6 * time.Minute)
+		clip := w.read(&recording.Store{Bucket: w.store.bucket}, oldest)
+		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, clip.Manifest.Withdrawn, "the oldest clip still has the wrong video")
+		for _, n := range w.nodes {
+			require.Empty(t, n.Progress(), "the channel is forgotten")
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -15,34 +16,48 @@ import (
 // fillLimit is how long after its claim a clip may still become ready.
 const fillLimit = 2 * time.Minute
 
+// withdrawalStallLimit ends a withdrawal that has spent this long on one recording or clip.
+const withdrawalStallLimit = time.Minute
+
 var errClipUnfinished = errors.New("a clip that may have the video is still being made")
 
-// Withdraw takes renditions out of every stored recording and clip of a channel that has them. now is the ledger's date, in Unix ms.
+// WithdrawFromRecordings takes renditions out of every stored recording of a channel that has them.
 // It is safe to repeat, and for several recorders at once.
-func (l *Library) Withdraw(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64) error {
-	return errors.Join(
-		l.withdrawFromNewest(ctx, l.store.Recordings(ctx, channel), withdrawals, now),
-		l.withdrawFromNewest(ctx, l.store.Clips(ctx, channel), withdrawals, now),
-	)
+func (l *Library) WithdrawFromRecordings(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal) error {
+	return l.withdrawFromNewest(ctx, l.store.Recordings, channel, withdrawals, 0)
 }
 
-func (l *Library) withdrawFromNewest(ctx context.Context, newestFirst iter.Seq2[recording.Ref, error], withdrawals []recording.Withdrawal, now uint64) (failures error) {
+// WithdrawFromClips does the same for clips, and takes as long as their number needs. now is the ledger's date, in Unix ms.
+func (l *Library) WithdrawFromClips(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64) error {
+	return l.withdrawFromNewest(ctx, l.store.Clips, channel, withdrawals, now)
+}
+
+type listNewestFirst func(context.Context, recording.Channel) iter.Seq2[recording.Ref, error]
+
+func (l *Library) withdrawFromNewest(
+	ctx context.Context, list listNewestFirst, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64,
+) (failures error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(withdrawalStallLimit, cancel)
+	defer stalled.Stop()
 	earliest := uint64(math.MaxUint64)
 	for _, w := range withdrawals {
 		earliest = min(earliest, w.ListedAfter)
 	}
-	for ref, err := range newestFirst {
-		if err != nil {
+	for ref, err := range list(ctx, channel) {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
+		stalled.Reset(withdrawalStallLimit)
 		switch head, err := l.store.Head(ctx, ref); {
 		case errors.Is(err, recording.ErrNotFound):
-		case err != nil:
-			return err
+		case err != nil: // Beginning again at each error would never reach the oldest of many.
+			failures = errors.Join(failures, err)
 		case head.Written < earliest:
 			return failures
 		case isUnfinishedClip(head) && now < head.Written+uint64(fillLimit.Milliseconds()):
-			failures = errClipUnfinished
+			failures = errors.Join(failures, errClipUnfinished)
 		default:
 			failures = errors.Join(failures, l.withdrawFrom(ctx, head, withdrawals))
 		}

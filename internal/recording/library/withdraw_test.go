@@ -43,7 +43,8 @@ func TestWithdrawnVideoLeavesARecordingItsClipsAndTheirMP4s(t *testing.T) {
 		withdrawals = append(withdrawals, recording.Withdrawal{Cursor: writer.OpenPage[2].Cursor, Hash: proof.Sum(writer.Content(name, 2))})
 	}
 	for _, some := range [][]recording.Withdrawal{withdrawals[:2], withdrawals, withdrawals} {
-		require.NoError(t, w.library.Withdraw(t.Context(), news, some, recordingtest.Written))
+		require.NoError(t, w.library.WithdrawFromRecordings(t.Context(), news, some))
+		require.NoError(t, w.library.WithdrawFromClips(t.Context(), news, some, recordingtest.Written))
 	}
 	require.Len(t, w.packs(news), 3, "a withdrawal that is repeated writes nothing")
 

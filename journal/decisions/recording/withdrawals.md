@@ -25,9 +25,12 @@ The feed forgets a withdrawal with its entry. So owner and backup keep it on dis
 
 - With all of a channel stored and the store down, a wiped recorder never heard of the channel, and a second wipe lost the withdrawal. Progress now says that one is pending.
 - Owner and backup hear of it together, and their packs collide. The loser served its old head for 5 s, in one run of a few. It now tries again at once.
+- One try had a minute for all of the hour's clips, and the next began again at the newest. With 1,000 clips and 20 ms a request, the oldest kept its wrong video for good, and a later withdrawal waited for the try to end. Now the minute is for each clip, an unreadable one is passed over until the next try, and clips have their own task. Reading many at once would only have moved the limit.
+- `verify` and `export` called a recording altered if a withdrawal fell between two of their reads, or if a cache had an older playlist. After a failure they now wait 2 s, read the manifest again, and begin again if it has withdrawals that are new to them. A playlist that lists withdrawn video gets the 65 s that a cache may need. Only a run that passes whole counts, so no mismatch is excused.
 
 ## Limits
 
 - The wrong bytes stay in their pack, and count as stored.
 - A recorder may serve the segment for 10 s more, from a head that it has cached. A viewer who holds an older playlist then gets 404.
-- Each try reads the head of every clip of the last hour, newest first.
+- Each try reads the head of every clip of the last hour, newest first: about four requests each. A withdrawal that comes meanwhile reaches clips with the next try.
+- An export that begins again can leave the withdrawn file in its folder, where no playlist lists it.
