@@ -129,3 +129,12 @@ The profile is now flat: a quarter is system calls, an eighth is waking threads,
 | Longer rests between batches | It adds to every segment's wait, to save half a core in the whole network |
 | Send at once only to a majority | By estimate a fifth less CPU, but a commit then waits for the slower of two disks |
 | A plain file in place of Pebble | About a tenth less, for a new stored format |
+
+## What a node needs
+
+This is for 6,000 channels and 10 gateways, with five nodes on one quiet 8-core AMD EPYC, in two to six runs. The wait is what the ledger adds to a segment.
+
+| `GOMAXPROCS` | Busiest node, cores | Memory a node | CPU a segment, on all nodes | Median wait | p99 |
+|---|---|---|---|---|---|
+| 2 | 0.5 | 320 MB | 447 to 474 µs | 6.4 ms | 11 ms |
+| 8, with payments and 5,000 viewers | 1.0 | 350 MB | 739 to 785 µs | 7.3 ms | 15 ms |

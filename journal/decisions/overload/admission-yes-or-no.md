@@ -67,3 +67,21 @@ In two local runs that lost most workers, 30 and 54 channels moved with no gap a
 
 Admission; the scheduler's trim; workers' credit; the budget for bytes in transit; the store's reservations; the readers' queue; the limit on connections; and a refused publisher's wait.
 One loop polls other gateways, where two did. One clock, `Governor.Awake`, leaves out the process's pauses for senders, the money group and peers. The playlist client and the store's links still count their own ticks.
+
+## What each mechanism bounds
+
+| Mechanism | Bounds |
+|---|---|
+| Admission | The channels on air |
+| The scheduler's trim | The renditions of those channels |
+| Workers' credit | The jobs that each worker holds |
+| The memory budget | Bytes on their way in |
+| The store's reservations | Bytes that wait to be listed, or are listed |
+| The readers' queue | The CPU that viewers take |
+| The limit on connections | Sockets, and their memory |
+| A refused publisher's wait | What a refusal costs |
+
+## Accounts with different rate caps
+
+If the channels under a lower cap take four fifths of the workers that they can pay, and no dearer part is as full, only those workers count, and they are left to those channels.
+A channel whose account pays for dearer ones is then admitted against those, and is trimmed or sent away only when those are short.
