@@ -105,7 +105,6 @@ func New(config Config) *Fleet {
 	if f.scheduler = scheduler.New(f.Payer, secretRandom()); config.Memory != nil {
 		// Channels cannot reserve the last quarter.
 		f.scheduler.RecallMemory = scheduler.RecallMemory{Limit: config.Memory.Limit() / 4, Count: config.Memory.Hold("unanswered tasks").Count}
-		f.scheduler.CountLookBackMemory = config.Memory.Hold("look backs").Count
 	}
 	f.publish()
 	return f

@@ -100,13 +100,9 @@ func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T)
 	w.dice = rand.New(lowRolls{})
 	w.until(t, func() bool { return o.done })
 	require.EqualValues(t, 1, w.Counts.PartReruns)
-	var kept int
-	w.CountLookBackMemory = func(bytes int) { kept = bytes }
-	w.run(segmentTime)
-	require.Positive(t, kept)
-	w.run(lookBackFor)
+	w.run(lookBackFor + segmentTime)
 	require.EqualValues(t, 4, w.Counts.PartReruns)
-	require.Zero(t, kept)
+	require.Nil(t, o.channel.previous)
 	require.Zero(t, w.checker.disputes)
 }
 

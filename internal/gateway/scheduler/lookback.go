@@ -51,17 +51,11 @@ func (c *checker) lookBack(ch *channel, next *Segment) {
 
 // sweepLookBacks lets go of the last segment of each channel that has ended, or gone to another gateway.
 func (s *Scheduler) sweepLookBacks() {
-	kept := 0
 	for _, ch := range s.channels {
-		switch {
-		case ch.previous == nil:
-		case s.now.Sub(ch.previous.markedAt[0]) > lookBackFor:
+		if ch.previous != nil && s.now.Sub(ch.previous.markedAt[0]) > lookBackFor {
 			s.checker.lookBack(ch, nil)
-		default:
-			kept += ch.previous.bytes()
 		}
 	}
-	s.CountLookBackMemory(kept)
 }
 
 // followedBy returns the same rendition of the next segment, or nil if that had no hold to outlast.

@@ -18,7 +18,7 @@ type partLog struct {
 	countingDocket
 	outcome  *outcome
 	released [][]*Output
-	// madeAfter and releasedAfter have the time from each part's mark until it was made, and released.
+	// madeAfter has the time from each part's end until it was made, and releasedAfter that from its mark until its release.
 	madeAfter, releasedAfter []time.Duration
 	wrong                    []proof.Hash
 }
@@ -26,7 +26,8 @@ type partLog struct {
 func (log *partLog) follow(o *outcome) {
 	o.InParts, o.Docket, log.outcome = true, log, o
 	o.OnPart = func([]*Output) {
-		log.madeAfter = append(log.madeAfter, o.world.clock.Sub(o.markedAt[len(log.madeAfter)]))
+		end := o.first.Add(time.Duration(validate.PartEndMs(len(log.madeAfter))) * time.Millisecond)
+		log.madeAfter = append(log.madeAfter, o.world.clock.Sub(end))
 	}
 	o.OnRelease = func(outputs []*Output) {
 		log.releasedAfter = append(log.releasedAfter, o.world.clock.Sub(o.markedAt[len(log.released)]))

@@ -117,8 +117,6 @@ type Scheduler struct {
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
-	// CountLookBackMemory is told each second how many bytes are kept for look backs. It too is set before the first event.
-	CountLookBackMemory func(bytes int)
 	// Counts only ever rise.
 	Counts Counts
 }
@@ -136,7 +134,7 @@ func New(payer Payer, dice rand.Source) *Scheduler {
 	s := &Scheduler{
 		environment: environment{dice: rand.New(dice)}, hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
-		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}}, CountLookBackMemory: func(int) {},
+		RecallMemory: RecallMemory{Limit: math.MaxInt, Count: func(int) {}},
 	}
 	s.pauses = pause.NewClock(ownStallAfter)
 	s.checker = checker{environment: &s.environment, dispatcher: s, counts: &s.Counts}
