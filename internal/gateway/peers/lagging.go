@@ -48,7 +48,10 @@ func (w *Watch) statedWait() time.Duration {
 }
 
 // ReferIfLagging refuses a segment that has just begun, if this gateway is much slower than the one that the refusal names.
-func (w *Watch) ReferIfLagging(h *proof.Header) error {
+func (w *Watch) ReferIfLagging(h *proof.Header, whole bool) error {
+	if w.survey.cameBack(h) || whole {
+		return nil
+	}
 	url := w.survey.quicker(time.Now(), h, w.MeanWait(), w.Channels())
 	if url == "" {
 		return nil
@@ -63,7 +66,6 @@ func (w *Watch) ReferIfLagging(h *proof.Header) error {
 func (s *survey) quicker(now time.Time, h *proof.Header, wait time.Duration, channels int) (url string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	stays := s.cameBack(h)
 	if wait < slowWait {
 		s.slowSince = time.Time{}
 		return ""
@@ -71,7 +73,7 @@ func (s *survey) quicker(now time.Time, h *proof.Header, wait time.Duration, cha
 		s.slowSince = now
 	}
 	isQuicker := func(a answer) bool { return quickerBy*a.wait < wait }
-	if stays || now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < betweenMoves(channels) || s.othersAreSlow(isQuicker) {
+	if now.Sub(s.slowSince) < slowFor || now.Sub(s.movedAt) < betweenMoves(channels) || s.othersAreSlow(isQuicker) {
 		return ""
 	}
 	// A channel that is on air needs only some headroom, however many went before it.
@@ -90,6 +92,8 @@ type move struct {
 
 // cameBack reports whether a channel's sender has lately brought a refused segment back, and so has nowhere else to go.
 func (s *survey) cameBack(h *proof.Header) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	m := s.moves[h.Channel]
 	if m != nil && m.position == h.Position {
 		m.cameBack = true

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -33,9 +32,9 @@ func TestASlowGatewayMovesItsChannelsToAQuickOneThatHasRoom(t *testing.T) {
 	require.Equal(t, "quick", s.quicker(after(slowFor), header("a", 1), slowWait, channels))
 	require.Empty(t, s.quicker(now, header("b", 1), slowWait, channels), "two at once")
 	require.Equal(t, "quick", s.quicker(after(betweenMoves(channels)), header("b", 1), slowWait, channels))
-	require.Empty(t, s.quicker(after(betweenMoves(channels)), header("a", 1), slowWait, channels), "a sender that has nowhere else to go")
-	require.Empty(t, s.quicker(after(deadlines.SegmentLength), header("a", 2), slowWait, channels), "its next segment")
-	require.Equal(t, "quick", s.quicker(now, header("b", 2), slowWait, channels), "one that moved, and has returned since")
+	require.True(t, s.cameBack(header("a", 1)), "a sender that has nowhere else to go")
+	require.True(t, s.cameBack(header("a", 2)), "its next segment")
+	require.False(t, s.cameBack(header("b", 2)), "one that moved, and has returned since")
 	require.Empty(t, s.quicker(after(betweenMoves(channels)), header("c", 1), slowWait/2, channels), "once it is quick again")
 }
 

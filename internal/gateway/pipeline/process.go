@@ -160,8 +160,8 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 
 // awaitTurn says why this gateway should not begin a segment, or waits until it should.
 func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.Snapshot, error) {
-	if canMove := !in.Pinned && in.Stream.Snapshot().Trailer == nil; canMove {
-		if err := p.Peers.ReferIfLagging(&in.Header); err != nil {
+	if !in.Pinned {
+		if err := p.Peers.ReferIfLagging(&in.Header, in.Stream.Snapshot().Trailer != nil); err != nil {
 			return segment.Snapshot{}, err
 		}
 	}
