@@ -107,6 +107,7 @@ func TestSealedPartsVerifyAndHaveEveryFrameOnce(t *testing.T) {
 			for index, end := range ends[name][:5] {
 				require.EqualValues(t, frames[end.frames].DTS.Sub(frames[0].DTS), end.ticks, "the end of part %d of %s", index, name)
 			}
+			require.EqualValues(t, source.Source.DurationMs*mpegts.TicksPerMs, ends[name][5].ticks, "the end of the last part of %s", name)
 			got, err := mpegts.Scan(stream)
 			require.NoError(t, err)
 			if require.Equal(t, source.Info.Audio.Frames(), got.Audio.Frames()); name != proof.AudioRendition {

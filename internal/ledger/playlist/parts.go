@@ -45,7 +45,7 @@ type PartRendition struct {
 	Hash proof.Hash
 	// Bytes counts the media and the proof that is served after it.
 	Bytes uint32
-	// EndTicks is the time from the segment's first frame to the next part's first, at 90 kHz. It is 0 if no frame follows.
+	// EndTicks is the time from the segment's first frame to the next part's first or to the segment's end, at 90 kHz. It is 0 if that is not known.
 	EndTicks uint32
 }
 

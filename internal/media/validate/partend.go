@@ -5,11 +5,11 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// EndTicks returns the decoding time from a rendition's first frame to the first frame after this part, or 0 if none follows.
+// EndTicks returns the decoding time from a rendition's first frame to the first frame after this part. The last part ends with its segment.
 // Some players place a part by the playlist, and drop it if its timestamps are a millisecond from there.
 func (p *Part) EndTicks(profile proof.Profile) uint32 {
 	if p.Last {
-		return 0
+		return p.Expect.Source.DurationMs * mpegts.TicksPerMs
 	}
 	e := p.Expect
 	frames := e.timeline(profile)
@@ -25,7 +25,7 @@ func (p *Part) EndTicks(profile proof.Profile) uint32 {
 // AudioEndTicks is EndTicks for what Audio returns.
 func (p *Part) AudioEndTicks(profile proof.Profile) uint32 {
 	if p.Last {
-		return 0
+		return p.Expect.Source.DurationMs * mpegts.TicksPerMs
 	}
 	return ticksBetween(p.Expect.Info.Audio.Units, 0, p.Expect.audioThrough(p.Expect.timeline(profile), int(p.Index)))
 }
