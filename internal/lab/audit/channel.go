@@ -21,6 +21,8 @@ type channel struct {
 	discontinuities map[proof.Position]uint64
 	// gone has the requests for what had been withdrawn, and failures the others that got nothing.
 	gone, failures []failure
+	// goneSegments has those of gone that were for a whole segment.
+	goneSegments []*record.Fetch
 	// offered has every segment, even one that got no position.
 	offered  []*record.Segment
 	proofs   []*record.Proof
@@ -185,6 +187,7 @@ func (c *channel) check() error {
 	c.checkProofs()
 	c.checkFailures()
 	c.checkGone()
+	c.checkGoneSegments()
 	c.checkPartReads()
 	c.checkPartFailures()
 	c.checkDeaths()

@@ -34,6 +34,7 @@ type failure struct {
 
 func (c *channel) noteFetch(e *record.Fetch) {
 	if e.Status == http.StatusGone {
+		c.goneSegments = append(c.goneSegments, e)
 		c.gone = append(c.gone, failure{e.Request, wish{e.Position, e.Rendition, false}})
 		return
 	}

@@ -85,26 +85,56 @@ func (c *channel) checkGone() {
 	}
 }
 
+// checkGoneSegments requires that a whole output which is answered with 410 is itself wrong. Another worker's cheating is no cause.
+func (c *channel) checkGoneSegments() {
+	for _, e := range c.goneSegments {
+		s := c.slot(e.Position)
+		seen := s.shown[e.Rendition]
+		right := seen != nil && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality == record.Right })
+		if right && c.breaks(fetchable, true) {
+			c.report(fetchable, "%s, a right output, which was withdrawn in %s", c.describeEntry(seen), c.describe(e.Request))
+		}
+	}
+}
+
 // checkWithdrawn judges the listed outputs that were made in parts, and that a referee then found wrong.
 func (c *channel) checkWithdrawn(s *slot) {
 	for _, r := range s.attempts {
-		seen := s.shown[r.Rendition]
-		refuted := s.shows(r.Rendition) && r.delivered() && !r.gave(seen.Hash) &&
-			slices.ContainsFunc(r.Claims, func(claim record.Claim) bool { return claim.Output == seen.Hash })
-		if !refuted || !slices.ContainsFunc(s.attempts, func(o *attempt) bool { return o.gave(seen.Hash) && len(o.parts) > 0 }) {
+		if !s.refutesListedParts(r) {
 			continue
 		}
-		due, gateway := c.arrivedBy(r)+withdrawWithin, c.run.Gateways[r.Gateway]
-		if c.mayBeLost(r) || c.faulted(gateway, r.reply.At, due) || c.cutFromLedger(gateway, r.reply.At, due) || c.ledgerShaky(r.reply.At, due) {
+		seen, due := s.shown[r.Rendition], c.arrivedBy(r)+withdrawWithin
+		if c.mayBeHeldUp(r, due) {
 			continue
 		}
 		if c.breaks(wrongWithdrawn, c.before(due, seen.askedFor)) {
 			c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which was still served at %s", c.describeEntry(seen), at(r.reply.At), at(seen.askedFor))
 		}
 		for _, e := range c.recorded {
-			if e.Position == s.position && c.breaks(wrongWithdrawn, e.Hashes[r.Rendition] == seen.Hash && e.Withdrawn&(1<<r.Rendition) == 0) {
+			if e.Position == s.position && c.breaks(wrongWithdrawn, stillServes(e, r.Rendition, seen.Hash)) {
 				c.report(wrongWithdrawn, "%s, which a referee found wrong at %s, and which recording %d still has", c.describeEntry(seen), at(r.reply.At), e.Recording)
 			}
 		}
 	}
+}
+
+// refutesListedParts reports whether an attempt is a referee's that ruled against a listed output which was made in parts.
+func (s *slot) refutesListedParts(r *attempt) bool {
+	if !s.shows(r.Rendition) || !r.delivered() {
+		return false
+	}
+	listed := s.shown[r.Rendition].Hash
+	ruledOn := slices.ContainsFunc(r.Claims, func(claim record.Claim) bool { return claim.Output == listed })
+	inParts := slices.ContainsFunc(s.attempts, func(maker *attempt) bool { return maker.gave(listed) && len(maker.parts) > 0 })
+	return ruledOn && inParts && !r.gave(listed)
+}
+
+// mayBeHeldUp reports whether a fault may have kept a referee's finding from the ledger until due.
+func (c *channel) mayBeHeldUp(r *attempt, due record.Time) bool {
+	gateway, found := c.run.Gateways[r.Gateway], r.reply.At
+	return c.mayBeLost(r) || c.faulted(gateway, found, due) || c.cutFromLedger(gateway, found, due) || c.ledgerShaky(found, due)
+}
+
+func stillServes(e *record.Recorded, rendition uint8, output proof.Hash) bool {
+	return e.Hashes[rendition] == output && e.Withdrawn&(1<<rendition) == 0
 }

@@ -110,6 +110,13 @@ func TestTheLineBetweenBrokenAndKeptForTheChecksOfParts(t *testing.T) {
 			w.fetchPart(sec, 0, http.StatusGone)
 			return func() { receipt.Spoiled = true }
 		}},
+		{"a right output is withdrawn for another worker's wrong part", []rule{fetchable}, func(w *world) mend {
+			w.inParts()
+			late, _ := w.work(other, 2500*ms, w.right)
+			w.sign(late, 2600*ms, partHashes[:]...).Spoiled = true
+			fetch := w.fetch(0, 6*sec, http.StatusGone)
+			return func() { fetch.Status = http.StatusOK }
+		}},
 		{"an output is served after it failed a rerun", []rule{wrongWithdrawn}, func(w *world) mend {
 			receipt, _ := w.inParts()
 			receipt.Spoiled = true
