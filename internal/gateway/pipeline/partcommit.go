@@ -84,23 +84,29 @@ func (p *Pipeline) followParts(ctx context.Context, t *transcoding) (finishParts
 func (p *Pipeline) takePart(ctx, wanted context.Context, t *transcoding, e partEvent) error {
 	part, committed := e.outputs[0].Part, t.claim.Committed()
 	made := t.makePart(part, e.outputs)
+	alreadyShown := int(part.Index) < len(committed.Parts)
 	switch {
 	case wanted.Err() != nil:
 		return wanted.Err()
 	case e.released:
 		t.parts.released = append(t.parts.released, made)
 		p.disputeEarlierParts(t, committed, t.parts.released, part.Expect.Data)
-		if made = following(committed.Parts, t.parts.released); len(made) == 0 && int(part.Index) < len(committed.Parts) {
+		made = following(committed.Parts, t.parts.released)
+		if len(made) == 0 && alreadyShown {
 			return nil // The later parts that were shown must be compared too.
-		} else if len(made) == 0 {
+		}
+		if len(made) == 0 {
 			return playlist.ErrOtherParts
 		}
 	case part.Mark == nil:
 		return nil // The listing is about to copy it.
 	}
 	sealed := p.sealPart(t, part, made)
-	if err := p.holdPart(wanted, t, sealed); err != nil || !e.released || sealed.Index < len(committed.Parts) {
+	if err := p.holdPart(wanted, t, sealed); err != nil {
 		return err
+	}
+	if !e.released || alreadyShown {
+		return nil
 	}
 	if err := p.Fleet.AwaitLodged(wanted, t.ticketsOf(e.outputs)); err != nil {
 		return err

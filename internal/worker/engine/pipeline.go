@@ -176,34 +176,56 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 func (p *pipeline) collect(ctx context.Context, streams []*stream, processes []*process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
-	for every, running := usualLook, true; running; {
-		running, every = await(every, finished), usualLook
-		news := false
-		for _, s := range streams {
-			frames, bytes, err := s.read(buffer[:])
-			if err != nil {
-				p.kill(err)
-			}
-			if news = news || len(frames) > 0; bytes >= floodBytes {
-				every = floodedLook
-			}
-			p.withheld[s.rendition] = append(p.withheld[s.rendition], frames...)
-		}
-		if news || !running {
+	for wait, running := usualLook, true; running; {
+		running = await(wait, finished)
+		newFrames, flooded := p.readOutputs(streams, buffer[:])
+		if newFrames || !running {
 			p.releaseFrames(ctx, processes)
 		}
-		p.mu.Lock()
-		if p.read < p.sent && allRead(processes[0].stdin) {
-			p.read, news = p.sent, true
-		}
-		if !p.paused && (p.closed || p.awaited || p.partDue) {
-			every = min(every, hurriedLook)
-		}
-		p.mu.Unlock()
-		if news && running {
+		inputTaken := p.noteInputTaken(processes[0])
+		wait = p.nextLook(flooded)
+		if running && (newFrames || inputTaken) {
 			p.wake()
 		}
 	}
+}
+
+// readOutputs adds each stream's new frames to those that are withheld.
+func (p *pipeline) readOutputs(streams []*stream, buffer []byte) (newFrames, flooded bool) {
+	for _, s := range streams {
+		frames, bytes, err := s.read(buffer)
+		if err != nil {
+			p.kill(err)
+		}
+		p.withheld[s.rendition] = append(p.withheld[s.rendition], frames...)
+		newFrames = newFrames || len(frames) > 0
+		flooded = flooded || bytes >= floodBytes
+	}
+	return newFrames, flooded
+}
+
+// noteInputTaken reports whether the decoder has caught up with its input since the last look.
+func (p *pipeline) noteInputTaken(decoder *process) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.read >= p.sent || !allRead(decoder.stdin) {
+		return false
+	}
+	p.read = p.sent
+	return true
+}
+
+func (p *pipeline) nextLook(flooded bool) time.Duration {
+	wait := usualLook
+	if flooded {
+		wait = floodedLook
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.paused && (p.closed || p.awaited || p.partDue) {
+		return min(wait, hurriedLook)
+	}
+	return wait
 }
 
 // releaseFrames passes on the frames that have been read, unless something that happened before they were written will fail the run.
