@@ -18,17 +18,19 @@ const (
 	// A huge page is all in memory. So one is made only where that adds little, and the runtime can still give memory back.
 	leastResidentBytes = hugeBytes / 8 * 7
 	collapseEvery      = 3 * time.Second
+	// A heap grows fastest when CPU is scarce, as at a takeover. So the work comes in steps, and takes at most one part in coreShare of a core.
+	stepBytes, coreShare = 16 * hugeBytes, 10
 )
 
 // Run works until ctx ends, on a machine that gives huge pages to those who ask. One that gives them always, or never, is left alone.
 func Run(ctx context.Context) {
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); bytes.Contains(mode, []byte("[madvise]")) {
-		pace.Repeat(ctx, collapseEvery, collapseAll)
+		pace.Repeat(ctx, collapseEvery, func() { collapseAll(ctx) })
 	}
 }
 
 // collapseAll ignores failures, which only leave pages small.
-func collapseAll() {
+func collapseAll(ctx context.Context) {
 	self, err := procfs.Self()
 	if err != nil {
 		return
@@ -37,7 +39,11 @@ func collapseAll() {
 	for _, m := range mappings {
 		if m.Inode == 0 && m.Perms.Write {
 			for _, dense := range (region{m.StartAddr, m.EndAddr}).denseParts() {
+				began := time.Now()
 				_ = dense.collapse()
+				if !pace.Sleep(ctx, (coreShare-1)*time.Since(began)) {
+					return
+				}
 			}
 		}
 	}
@@ -45,7 +51,7 @@ func collapseAll() {
 
 type region struct{ start, end uintptr }
 
-// denseParts returns the runs of aligned huge pages that are nearly all in memory.
+// denseParts returns the runs of aligned huge pages that are nearly all in memory, in steps.
 func (r region) denseParts() (parts []region) {
 	resident := make([]byte, hugeBytes/os.Getpagesize())
 	for at := (r.start + hugeBytes - 1) &^ (hugeBytes - 1); at+hugeBytes <= r.end; at += hugeBytes {
@@ -53,7 +59,7 @@ func (r region) denseParts() (parts []region) {
 		if errno != 0 || bytes.Count(resident, []byte{1})*os.Getpagesize() < leastResidentBytes {
 			continue
 		}
-		if len(parts) == 0 || parts[len(parts)-1].end != at {
+		if n := len(parts); n == 0 || parts[n-1].end != at || at-parts[n-1].start == stepBytes {
 			parts = append(parts, region{start: at})
 		}
 		parts[len(parts)-1].end = at + hugeBytes

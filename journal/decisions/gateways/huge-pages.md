@@ -30,4 +30,5 @@ The last needs Linux 6.1. An older kernel refuses it, and nothing changes.
 ## What it costs
 
 A huge page that the host has not backed yet takes several ms to make. So while the heap grows, this takes 4% of a gateway's CPU at 8 KiB and 14% at real sizes, and later 1 to 2%.
+It is therefore held to a tenth of a core. Of a gateway of 1.2 GB, 72% was then covered after 70 s. The runs of all of `kestrel` came before that limit.
 At real sizes, 85 s after the start, a gateway took 3.4 and 5.2% less in all than one beside it.
