@@ -16,15 +16,19 @@ const (
 	collectAt = 0.8
 	// A collection doubles the cores, and adds at least leastExtra.
 	leastExtra = 2
+	// With fewer bytes than leastScanned to look through, marking delays nothing, and collecting early would only cost CPU.
+	leastScanned = 32 << 20
 )
 
 // A heap has the bytes that were live at the last collection, those that are allocated now, and those by which the next should end.
-type heap struct{ live, allocated, goal float64 }
+// A collection has to look through those that are scanned. Media has no pointers, and is not among them.
+type heap struct{ live, allocated, goal, scanned float64 }
 
 func readHeap() heap {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	return heap{float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64()), float64(samples[2].Value.Uint64())}
+	bytes := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
+	return heap{bytes(0), bytes(1), bytes(2), bytes(3)}
 }
 
 // dueAfter reports whether a collection will be due by the next sample, if the heap grows as it has since the last.
@@ -32,7 +36,7 @@ func (h heap) dueAfter(last heap) bool {
 	growth := h.allocated - last.allocated
 	// Just after a collection, garbage that is not yet swept still counts as allocated.
 	swept := h.live == last.live && growth > 0
-	return swept && h.allocated+growth-h.live >= collectAt*(h.goal-h.live)
+	return h.scanned >= leastScanned && swept && h.allocated+growth-h.live >= collectAt*(h.goal-h.live)
 }
 
 // A steering applies a plan to the runtime.
