@@ -37,4 +37,7 @@ The 0.15 of a core that the plan kept for the collector was removed afterwards, 
 The first version started at 90% of the heap's allowed growth. The runtime, whose count runs ahead of the published one, was always first, and ours then ran right behind it: p99 went from 102 to 144 ms.
 It now starts at 80%, and skips its own if the runtime's has just ended.
 
+At real sizes it cost 8% of the CPU: 18.6 and 18.9 ms a segment against 17.2 and 17.5, with 25 channels of 6 Mbit/s. That heap is collected every 1.5 s, and has almost nothing to mark.
+So a heap with under 32 MB to scan is now left to the runtime. That was not timed again.
+
 On four cores that the whole lab shared, the change gained nothing. It needs idle cores, and does nothing in a process that already uses all that it may.

@@ -38,9 +38,57 @@ Four seeds of 90,000 segments. p99.9 lies on a cliff, where the reruns begin, so
 | Both, and six choices of worker in place of three | 102; 111; 167; 99 | 209 | |
 | Both, and no rerun beside a referee that must run anyway | 101; 130; 152; 106 | 211 | |
 
-The trials are in [a patch](slowest-segments.trials.patch) against `40dd3faa`. As built, with their limits, the two changes give 121, 141, 108 and 124.
+The trials are in [a patch](slowest-segments.trials.patch) against `40dd3faa`. A slow chunk had 40 ms of grace in them.
 
 **A check cannot go to the idlest worker,** because a cheat can always seem idle. A referee cannot cheat, so it may be chosen by speed. It takes a late check only while half of its cores stay free, counting a whole core for each late task.
 Credit is a rate, and would have let a lost gateway's checks queue there.
 
 **Slow chunks are timed one by one,** so a real engine's slow start is one slow chunk. The rule should seldom fire on ffmpeg, where such a job falls behind real time and is hedged already. It was not measured there.
+
+## With brief pauses on workers
+
+[Those pauses](urgent-first.md) shorten the median, but a paused chunk looks slow. Hedges count tasks, of 433,000.
+
+| In the model | p50, p99 | p99.9 | Mean past p99.8 | Hedges |
+|---|---|---|---|---|
+| No pauses, and 40 ms of grace | 31, 64 | 121; 141; 108; 124 | 215 | 1,640 |
+| No pauses, and 70 ms | 31, 64 | 146; 114; 159; 141 | 222 | 760 |
+| Pauses of 60 ms, 40 of grace, and the hedge's coin | 28, 53 | 245; 205; 180; 186 | 249 | 15,250 |
+| Pauses of 30 ms, 40 of grace, and the hedge's coin | 28, 54 | 137; 92; 145; 76 | 199 | 5,900 |
+| **Pauses of 30 ms, and 70 of grace** | 28, 55 | 95; 134; 114; 158 | 206 | 960 |
+
+A needless hedge is dear. A result that has lagged has its coins flipped again, so one such segment in five waits 400 ms for a referee.
+[Using the hedge's coin](slowest-segments.hedges-coin.patch) for that flip gained little by itself: 210 against 215. It also failed `TestCheatThatDrawsAHedgeAndCatchesUpIsStillSampled`, whose cheat knows that coin. It was dropped.
+
+## On 32 cores
+
+Each pair ran in turn, with no incomplete segment.
+
+| `half-kestrel` | p50, ms | p99 | p99.9 |
+|---|---|---|---|
+| `0855db6f` | 41.4; 40.8; 40.2 | 119; 110; 96 | 235; 216; 258 |
+| Slow chunks and late checks | 41.5; 41.4; 40.6 | 119; 110; 98 | 203; 208; 197 |
+| Those, for 30 s | 41.3; 39.8; 39.6 | 120; 93; 94 | 202; 231; 250 |
+| And the collector's cores, and pauses of 60 ms | 36.6; 36.2; 36.0 | 98; 87; 89 | **442; 450; 451** |
+
+The last row's p99.9 is the needless hedges, which cancelled 3.3% of tasks. I had modelled the pauses only without the rule for slow chunks, or at 30 ms.
+
+**The code that was kept has no run on a quiet host, so none of the three targets has been shown to hold.** Its one benchmark met a host that withheld over half of the CPU, and both builds were overloaded:
+
+| Of 90,000 segments | Refused | Gaps |
+|---|---|---|
+| `0855db6f` | 56,258; 57,494; 18,393 | 2,161; 14; 14 |
+| `70a29532` | 48,619; 32,814; 34,059 | **3,768; 3,490; 2,601** |
+
+No promise broke. The extra gaps are not traced. [The quick return](../overload/back-after-a-shortage.md), moves away from a slow gateway, and the shared plan all came between those builds.
+
+On a host that was merely busy, `kestrel` left 0, 15 and 874 segments incomplete, against 3,588, 33,716 and 26,749. Its best p99.9 was 586 ms, for a target of 400.
+One run there of `half-kestrel-low-latency` waited 41, 98 and 239 ms.
+
+## What limits it now
+
+| | Floor | The rest |
+|---|---|---|
+| p50 | 25 ms for the last frame, which is 125 ms long in this load | 3 ms of sharing cores, 4.4 to commit, and 3.4 for the gateway, the copy and the reader |
+| p99 | 50 ms on a worker of half the speed | Busy workers, and 10 ms in the gateway |
+| p99.9 | 400 ms for a rerun, less what was left of the segment | 140 ms to notice a freeze. Freezes and cheats delay about 0.09% of segments, so a few more move p99.9 by 100 ms |
