@@ -1,5 +1,5 @@
 # A thirtieth of Kestrel, with every channel in parts, and each worker as likely to freeze or die as there.
-# There are as many viewers as channels, so that few faults give a steady rate of stalls. Fits three cores.
+# There are as many viewers as channels, so that few faults give a steady rate of stalls. It needs three quiet cores.
 warmup_s: 10
 duration_s: 600
 settle_s: 0

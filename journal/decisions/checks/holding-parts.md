@@ -15,7 +15,7 @@ a worker could send honest parts, see that its job is not checked, and spoil the
 4. **The look back.** A check that outlasts a hold has a referee rerun the same rendition of the previous segment, whose worker has signed.
 5. **The second coin.** An output is rerun at the usual 5.5% if any of its parts came after its hold, or if no next segment can look back at it.
    One whose check began after parts were public is always rerun, since the checker could have copied them.
-6. **The fall back.** A gateway shows whole segments for a minute if over a tenth of 30 s of checks were late, and at least ten. It also does if a rerun waits 15 s.
+6. **The fall back.** A channel gets whole segments for a minute if four of its last eight checks were late. All of a gateway's do if a rerun waits 15 s.
 
 A rerun is a doubt, so it waits for the listing and uses a referee's spare room. Bytes that it finds wrong are withdrawn.
 
@@ -49,16 +49,40 @@ before it signs, and one that spoils only a broadcast's last segment.
 - **A hold from first copies alone.** That kept coins out of it, but first copies go to quick workers, and checks to any. In `sample-leak-parts`, with four slow workers in 18,
   gateways fell back again and again, and each time every viewer stalled. A check's time now counts once its segment is done.
 - **Counting every late part of a checked job for the fall back.** Workers that delayed their own parts could then turn parts off for everyone. Only a late checker counts.
+- **One fall back for the whole gateway**, when a tenth of its checks were late. One account's dear channels could in principle take everyone's parts away, though two runs
+  that tried did not. The look back keeps the rate up without it, and referees have their own rule. So late checks now count only against their own channel.
 - **Counting times over 600 ms.** Ten seconds of starved workers added 0.38 s for every viewer for the next 40 s, though no hold would have covered them.
 - **A second coin only for replays and hedges.** A first worker can put itself past the hold just as well. The rule now asks when the part came, and not why.
 
 ## In the lab
+
+All runs had three cores of a machine that other work crowded.
+
+| Scenario | Result |
+|---|---|
+| `sample-leak-parts` | Another ran 5.6% of the 5,980 jobs that quick watchers marked, 5.1% of 3,094 for trailing ones, and 21% of 2,861 for those that delay, which get hedged |
+| `withdrawn-parts`, where far checkers are always late | 20 convictions for 332 spoiled jobs, or 6.0%. Gateways and recordings withdrew what reruns found wrong |
+| `cheats-in-parts` | 42 of 47 keys convicted, and no honest one. Each of the nine groups that sign lost at least a bond. Withholders were paid nothing |
+
+Its first run had books of 20 s, and the `endless` cheat then kept 27% of its pay. The release before parts pays it too with those books. With 30 s, as in `cheats`, it gets nothing.
+
+`low-latency-kestrel` has Kestrel's rate of faults for each worker. The target is three stalls a viewer-hour, and two runs of four met it.
+
+| Seed | Viewer-hours | Stalls an hour | Median delay | |
+|---|---|---|---|---|
+| 1 | 33 | 1.0 | 1.47 s | 32 of 33 stalls came in one second, on many workers |
+| 2 | 33 | 10.3 | 1.50 s | Another run overloaded its cores for 150 s |
+| 3 | 33 | 5.5 | 1.48 s | 3 of 184 followed a fault. Most came in three bursts |
+| 4 | 23 | 0.04 | 1.48 s | The machine was quietest |
+
+The run needs 2.2 of its three cores, so the bursts are probably the machine's. That is not proven.
+Simulated workers also start a replay at once. With ffmpeg 5.1 and one 720p30 channel on those cores, 6 of the 11 freezes that hit a job stalled the viewer.
+At Kestrel's five or six hits an hour, that would be about three.
 
 The audit judges a part as a slot of its own, whose results are the receipts for that part. It was wrong twice in its first runs, and the system was not.
 It took a look back, 2 s after a listing, for a check that the listing had ignored. And it missed that a referee's whole output vouches for a last part.
 
 ## Limits
 
-- A gateway keeps a segment's source and outputs until the next one is done, and its memory budget does not count that.
-- A gateway that dies loses the look back at its last segment, and any rerun or withdrawal that is under way.
-- A rerun that goes to the docket, and fails there, withdraws the whole output and not its parts. They are served for 16 s at most.
+- A gateway keeps a segment's source and outputs until the next one is done.
+- A gateway that dies loses the look back at its last segment, and any rerun that is under way.
