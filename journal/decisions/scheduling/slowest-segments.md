@@ -81,6 +81,7 @@ The last row's p99.9 is the needless hedges, which cancelled 3.3% of tasks. I ha
 | `70a29532` | 48,619; 32,814; 34,059 | **3,768; 3,490; 2,601** |
 
 No promise broke. The extra gaps are not traced. [The quick return](../overload/back-after-a-shortage.md), moves away from a slow gateway, and the shared plan all came between those builds.
+Busy loops on four cores did not reproduce them: two runs with the quick return, and two without, had no gap.
 
 On a host that was merely busy, `kestrel` left 0, 15 and 874 segments incomplete, against 3,588, 33,716 and 26,749. Its best p99.9 was 586 ms, for a target of 400.
 One run there of `half-kestrel-low-latency` waited 41, 98 and 239 ms.
