@@ -124,7 +124,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Playlists.LeastBroadcast = uint64(max(first.GetRestoredUnixMs(), 0))
 	g.Fleet = fleet.New(fleet.Config{
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
-		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket, Memory: g.memory,
+		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
 	})
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,

@@ -49,6 +49,8 @@ type Config struct {
 	Docket      *docket.Docket
 	// Memory, if set, counts what is kept for results that may be handed in late.
 	Memory *budget.Budget
+	// OnVerdict, if set, is given each receipt that a referee has ruled wrong. It must not block.
+	OnVerdict func(proof.Receipt)
 }
 
 // A Fleet is safe for concurrent use.

@@ -76,6 +76,9 @@ func (f *Fleet) holdVerdict(ctx context.Context, verdict *work.Verdict, output [
 	cheat := verdict.Claim.Worker
 	f.unfiled.Store(verdict.Claim, verdict)
 	f.countVerdict(cheat, 1) // The referee's result follows, and must find the ban applied.
+	if f.config.OnVerdict != nil {
+		f.config.OnVerdict(verdict.Claim)
+	}
 	go func() {
 		turn := firstTurn // The gateway that brought the dispute goes first.
 		if output == nil {
