@@ -45,6 +45,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After a lost gateway or a blackout: order the backlog](decisions/gateways/backlogs.md)
 - [Buying each rendition once](decisions/gateways/buying-once.md)
 - [Each garbage collection gets more cores](decisions/gateways/cores-for-the-collector.md)
+- [A gateway's cost: fewer messages lost, and memory won](decisions/gateways/fewer-messages.md)
 - [Gateway CPU at full bitrate](decisions/gateways/full-bitrate.md) *(replaced in part)*
 - [Gateway CPU and memory](decisions/gateways/gateway-cpu.md) *(replaced in part)*
 - [A gateway's memory: pace the collector by pointers](decisions/gateways/gateway-memory.md)
@@ -277,6 +278,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A failed check that only a cut-off node has](bugs/checks/failed-check-on-a-cut-off-node.md)
 - [A referee's finding was lost if the nodes restarted during a ledger outage](bugs/checks/finding-lost-in-restart.md)
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
+- [Wrong video is only half withdrawn if its gateway dies](bugs/checks/half-withdrawn-video.md)
 - [Disputes without evidence had honest work bought twice for a day](bugs/checks/honest-accused-for-a-day.md)
 - [A referee's killed ffmpeg counted as damage, and freed the cheat](bugs/checks/killed-search-frees-cheat.md)
 - [Four leads in checks, from reading](bugs/checks/leads-in-checks.md)
@@ -545,6 +547,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
+- [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 
 ### Timestamps
@@ -621,6 +624,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
+- [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
 - [The player called a run of gaps late, once its playlist had been empty](bugs/viewers/player-calls-gaps-late.md)
 - [The player never said that a broadcast had ended, if it ended in a gap](bugs/viewers/player-ended-says-losing-video.md)
 - [The player's false sentences](bugs/viewers/player-false-sentences.md)

@@ -86,6 +86,9 @@ With a tenth to a fifth of its core to spare, the ledger answers 3 s late while 
 - A slow ledger makes gateways send an `Open` for each segment that is undecided after 300 ms, which adds to its load.
 - Two seconds after the squeeze, the new leader handed every group back to the first node, and gateways sent all open commands again.
 
+The third has since [been mended](spread-by-cpu.md#two-corrections), and it did not help. On `b007f68f`, with 24 quiet cores, the ledger used 85% of its core before the squeeze, and **was still making gaps 30 s after it**. That run's audit was clean.
+Unsqueezed, the same build left none of 45,000 segments incomplete, with 4.2 calls for each cheat, and a p99.9 of 4.2 s.
+
 ### What the audit found in them
 
 It excuses nothing for a shortage of CPU. None of these is mended:

@@ -82,6 +82,8 @@ The last row's p99.9 is the needless hedges, which cancelled 3.3% of tasks. I ha
 
 No promise broke. The extra gaps are not traced. [The quick return](../overload/back-after-a-shortage.md), moves away from a slow gateway, and the shared plan all came between those builds.
 Busy loops on four cores did not reproduce them: two runs with the quick return, and two without, had no gap.
+Nor did three builds side by side on eight cores each, from which real-time loops took 20% and 70% in turn, for 7 s each. `0855db6f` had 936 gaps in 75,000, the new build 917, and the new one without the quick return 700.
+With no loops, none had a gap, and the new build listed 7% fewer segments. So the host's own changes between runs are the likelier cause.
 
 On a host that was merely busy, `kestrel` left 0, 15 and 874 segments incomplete, against 3,588, 33,716 and 26,749. Its best p99.9 was 586 ms, for a target of 400.
 One run there of `half-kestrel-low-latency` waited 41, 98 and 239 ms.
