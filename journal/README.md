@@ -376,6 +376,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One failed accept left a port open and dumb](bugs/overload/failed-accept-ends-a-port.md)
 - [A gateway that froze in the middle of a copy kept room at its peer](bugs/overload/frozen-peer-keeps-room.md)
 - [Unfinished handshakes took a gateway past its memory](bugs/overload/https-port-memory.md)
+- [Huge pages take a full gateway past its memory](bugs/overload/huge-pages-pass-the-memory-limit.md)
 - [One grainy source made an idle fleet refuse plain ones for good](bugs/overload/idle-fleet-refuses-for-good.md)
 - [Idle workers that overstated their capacity closed admission](bugs/overload/idle-worker-closes-admission.md)
 - [Strangers on a gateway's link port took 1 GiB](bugs/overload/link-port-memory.md)
@@ -624,6 +625,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
+- [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
 - [The player called a run of gaps late, once its playlist had been empty](bugs/viewers/player-calls-gaps-late.md)
 - [The player never said that a broadcast had ended, if it ended in a gap](bugs/viewers/player-ended-says-losing-video.md)

@@ -160,7 +160,7 @@ export class Player {
   goLive() {
     const { live, recording } = this.#source;
     if (this.#live && this.#live.backlog <= this.#pace.delay) {
-      this.#skipToNewest(this.#live);
+      this.#skipToNewest(this.#lag(this.#live));
     } else if (this.#live) {
       this.#dropVideo();
       this.#live.restartSegment();
@@ -292,14 +292,14 @@ export class Player {
     this.#dropBuffer();
   }
 
-  /** Skips all that is in hand but for the live delay. @param {Feed} live */
-  #skipToNewest(live) {
+  /** Skips all that is in hand but for the live delay. @param {number} lag the seconds from the picture to the newest video */
+  #skipToNewest(lag) {
     const { buffered, currentTime } = this.#video;
     if (this.#queue.length > 0) {
       this.#queue = lastSeconds(this.#queue, this.#pace.delay);
       this.#dropBuffer();
     } else if (buffered.length > 0) {
-      const wanted = currentTime + this.#lag(live) - live.backlog - this.#pace.delay;
+      const wanted = currentTime + lag - this.#pace.delay;
       this.#video.currentTime = Math.max(currentTime, Math.min(wanted, buffered.end(buffered.length - 1) - 1));
     }
   }
@@ -381,7 +381,9 @@ export class Player {
     const current = live.age < this.#pace.interval + 0.5; // While nothing is being listed, the lag shrinks by itself.
     if (this.#paused) this.#following = false;
     else if (current && this.#lag(live) < this.#pace.delay + 1) this.#following = true;
-    if (this.#atLiveEdge && !this.#stalled && this.#ahead > this.#pace.jumpAt) this.#skipToNewest(live);
+    if (this.#atLiveEdge && !this.#stalled && this.#ahead > this.#pace.jumpAt) {
+      this.#skipToNewest(this.#lag(live) - live.backlog);
+    }
     this.#pace.steer(this.#video, this.#atLiveEdge ? this.#lag(live) : this.#pace.delay);
   }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"runtime/debug"
 	"time"
 	"unsafe"
 
@@ -32,7 +33,7 @@ func Run(ctx context.Context) {
 // collapseAll ignores failures, which only leave pages small.
 func collapseAll(ctx context.Context) {
 	self, err := procfs.Self()
-	if err != nil {
+	if err != nil || nearMemoryLimit(self) {
 		return
 	}
 	mappings, _ := self.ProcMaps()
@@ -47,6 +48,12 @@ func collapseAll(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// nearMemoryLimit reports whether the eighth that huge pages can add, of which the runtime knows nothing, might pass its limit.
+func nearMemoryLimit(self procfs.Proc) bool {
+	stat, err := self.Stat()
+	return err != nil || int64(stat.ResidentMemory()) > debug.SetMemoryLimit(-1)/4*3
 }
 
 type region struct{ start, end uintptr }

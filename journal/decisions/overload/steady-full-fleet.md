@@ -131,6 +131,17 @@ With nothing idle and no overhead but checks, ladders would have 91%. So the fle
 | Take the lowest target of any gateway | One on a sick machine could have made all trim. Another's word now trims only to 0.90 |
 | Count unreported credit only if no gateway is heard | With two of three gateways cut off from each other, a surge was admitted past the fleet, and 97 and 181 established segments were trimmed |
 
+## Again, with the last fixes
+
+`real-video-capacity-large` on a quiet host, in turn. No run had a gap or a finding.
+
+| | Whole, of those admitted | Over plain | Over plain in real time | Median wait for 720p30; 1080p60, ms |
+|---|---|---|---|---|
+| `0855db6f` | 15 of 17; 17 of 20; 14 of 21 | 1.08; 1.17; 0.89 | | 158 to 213; 351 to 615 |
+| `606b142b` | 17; 18; 19, which were all that stayed admitted | 1.08; 1.12; 1.17 | 1.18; 1.17; 1.27 | 115 to 154; 155 to 237 |
+
+By the ratio, no gain in capacity is shown. Each build's lab measures plain for itself, and the new one's figure for it was 8 to 16% higher in every pair. That is not traced.
+
 ## Open: workers that boast
 
 Two of 24 workers state four times their capacity, and eight others are lost. The load then seems safe, and the boasters seem empty.
