@@ -88,6 +88,13 @@ With no loops, none had a gap, and the new build listed 7% fewer segments. So th
 On a host that was merely busy, `kestrel` left 0, 15 and 874 segments incomplete, against 3,588, 33,716 and 26,749. Its best p99.9 was 586 ms, for a target of 400.
 One run there of `half-kestrel-low-latency` waited 41, 98 and 239 ms.
 
+On a quiet machine of 32 cores, `7b747387` ran once each, for 60 s. Nothing was incomplete, no player stalled, and the audits were clean. `0855db6f` was not run beside it.
+
+| | p50, p99, p99.9, ms | Target | Gateway cores |
+|---|---|---|---|
+| `kestrel` | 50, 158, 292 | 400 at p99.9 | 11.2, for a target of 8 |
+| `half-kestrel` | 35.4, 79, 127 | 35, 90, 170 | 6.5 |
+
 ## What limits it now
 
 | | Floor | The rest |
