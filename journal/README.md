@@ -549,6 +549,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
+- [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 
 ### Timestamps

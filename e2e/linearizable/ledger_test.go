@@ -1,6 +1,7 @@
 package linearizable
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -178,7 +179,7 @@ func (w *world) play(t *testing.T) error {
 }
 
 func (w *world) check(c *customer) (porcupine.CheckResult, porcupine.LinearizationInfo) {
-	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, narrowDraws(w.watcher.ops, c.ops), w.judge.ops), 2*time.Minute)
+	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, narrowByReceipts(narrowDraws(w.watcher.ops, c.ops), c.ops), w.judge.ops), 2*time.Minute)
 }
 
 // narrowDraws starts each draw no sooner than the last call that found it, or an earlier one, still to come. Every valid order has that anyway.
@@ -195,6 +196,33 @@ func narrowDraws(draws, calls []porcupine.Operation) []porcupine.Operation {
 				if d.Input.(draw).round >= awaited[op.buyer] {
 					draws[i].Call = min(max(d.Call, call.Call), d.Return)
 				}
+			}
+		}
+	}
+	return draws
+}
+
+// narrowByReceipts starts each draw no sooner than the first claim of a win that was paid in an earlier round. Every valid order has that too.
+func narrowByReceipts(draws, calls []porcupine.Operation) []porcupine.Operation {
+	var bought [buyers]ticket.BookID
+	firstClaim, paidIn := map[ticket.BookID]int64{}, map[ticket.BookID]uint64{}
+	for _, call := range calls {
+		if op, ok := call.Input.(buy); ok && op.answer == sold {
+			bought[op.buyer] = op.id
+		}
+		if op, ok := call.Input.(redeem); ok && op.answer != early && op.answer != lost {
+			book := bought[op.buyer]
+			firstClaim[book] = min(cmp.Or(firstClaim[book], call.Call), call.Call)
+			if op.answer == paid {
+				paidIn[book] = op.receipt.round
+			}
+		}
+	}
+	draws = slices.Clone(draws)
+	for book, round := range paidIn {
+		for i, d := range draws {
+			if d.Input.(draw).round > round {
+				draws[i].Call = min(max(d.Call, firstClaim[book]), d.Return)
 			}
 		}
 	}
