@@ -141,18 +141,31 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	}
 
 	usual := quantile(g.delays[:], 0.5)
-	g.setPace(usual, demand, one)
 	if g.late() && demand > g.floor {
-		g.pace, g.wantedAt = max((1-leastCut)*demand, g.floor), now
+		g.closeToNewcomers(now, demand)
 		return
 	}
-	if max(usual, r.Delay) < g.calm {
-		g.proven, g.cutDelay = slices.Min(g.demands[len(g.demands)/2:]), 0
-		g.raise(now, one)
-		g.noteKnownGood(now)
-		g.restoreKnownGood(now)
+	g.setPace(usual, demand, one)
+	if isCalm := usual < g.calm && r.Delay < g.calm; isCalm {
+		g.observeCalm(now, one)
 	}
 	g.pace = max(g.pace, g.restoredPace(now))
+}
+
+// closeToNewcomers puts the pace a little under the demand, so that a channel that ends makes no room for another.
+func (g *gauge) closeToNewcomers(now time.Time, demand float64) {
+	g.pace = max((1-leastCut)*demand, g.floor)
+	g.wantedAt = now
+}
+
+// observeCalm takes a calm reading as proof that the recent demand can be carried, and lets the limit rise.
+func (g *gauge) observeCalm(now time.Time, one float64) {
+	recent := g.demands[len(g.demands)/2:]
+	g.proven = slices.Min(recent)
+	g.cutDelay = 0
+	g.raise(now, one)
+	g.noteKnownGood(now)
+	g.restoreKnownGood(now)
 }
 
 // setPace keeps what has not yet shown in the readings from taking the resource far past its knee. usual is the median delay.

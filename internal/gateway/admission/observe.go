@@ -63,49 +63,87 @@ func (c *Controller) taken(r Resource) float64 {
 	return c.demand[r]
 }
 
-// review forgets channels that have left, puts the rest in order, and counts their costs afresh.
+// review brings the seats and their sums up to date.
 // It reports whether most segments are being held up, as by a pause or an outage of the ledger, so that a backlog will come.
 func (c *Controller) review(now time.Time, span pause.Span) (stalled bool) {
-	var sum, known Load
-	var overdue int
-	c.order, c.waiting = c.order[:0], Load{}
-	for name, s := range c.seats {
+	overdue := c.countOverdue(now)
+	if span.Paused() {
+		c.excusePause(now, span.Total())
+	}
+	c.sortSeats(now)
+	c.findTypical()
+	c.recount()
+	return span.Paused() || overdue > len(c.order)
+}
+
+// countOverdue counts the admitted channels whose next segment should have begun.
+func (c *Controller) countOverdue(now time.Time) (overdue int) {
+	for _, s := range c.seats {
 		if !s.refused && s.Duration > 0 && now.Sub(s.due) > longestGap {
 			overdue++
 		}
-		if span.Paused() {
-			s.due = s.due.Add(min(span.Total(), max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
+	}
+	return overdue
+}
+
+// excusePause gives overdue channels more time after a pause of the gateway's own, since their segments are waiting to be read.
+func (c *Controller) excusePause(now time.Time, paused time.Duration) {
+	for _, s := range c.seats {
+		if overdueBy := now.Sub(s.due); overdueBy > 0 {
+			s.due = s.due.Add(min(paused, overdueBy))
 		}
-		switch whole, _ := c.cost(s); {
+	}
+}
+
+// sortSeats puts the channels on air in order, sums up the established ones that wait to return, and forgets those that have left.
+func (c *Controller) sortSeats(now time.Time) {
+	c.order, c.waiting = c.order[:0], Load{}
+	for name, s := range c.seats {
+		switch {
 		case s.counted() && s.onAir(now):
 			c.order = append(c.order, s)
-			for r := range Resources {
-				if r == Fleet && s.Work > 0 || s.sourceRate > 0 {
-					sum[r], known[r] = sum[r]+whole[r], known[r]+1
-				}
-			}
 		case s.refused && s.established() && s.onAir(now):
+			whole, _ := c.cost(s)
 			c.waiting.add(whole, 1)
 		case now.Sub(s.due) > forgetAfter:
 			delete(c.seats, name)
 		}
-		s.whole, s.least, s.dear = Load{}, Load{}, dearCost{}
 	}
 	slices.SortFunc(c.order, func(a, b *seat) int {
 		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
 	})
-	for r := range sum {
+}
+
+// findTypical takes the mean of each cost, over the channels on air for which it is known.
+func (c *Controller) findTypical() {
+	var sum, known Load
+	for _, s := range c.order {
+		whole, _ := c.cost(s)
+		for r := range Resources {
+			if r == Fleet && s.Work > 0 || s.sourceRate > 0 {
+				sum[r] += whole[r]
+				known[r]++
+			}
+		}
+	}
+	for r := range Resources {
 		if known[r] > 0 {
 			c.typical[r] = sum[r] / known[r]
 		}
 	}
+}
+
+// recount sums up the costs of the channels on air afresh.
+func (c *Controller) recount() {
 	c.demand, c.least = Load{}, Load{}
 	clear(c.dear)
+	for _, s := range c.seats {
+		s.whole, s.least, s.dear = Load{}, Load{}, dearCost{}
+	}
 	for _, s := range c.order {
 		c.count(s, true)
 	}
-	return span.Paused() || overdue > len(c.order)
 }
 
 // relieve lowers the demand for a resource that is short.

@@ -29,7 +29,7 @@ const (
 	storeShare = 13.0 / 16
 	// Checks take checkShare of what the channels do, since each decodes again.
 	checkShare = 0.09
-	// creditNoise is in ladders.
+	// Credit comes and goes by creditNoise ladders, with their checks.
 	creditNoise = 3
 )
 
@@ -108,15 +108,23 @@ func readFleet(f scheduler.Fleet, last *Status) Reading {
 
 // fleetEstimate is over the demand if there is room for more, and under it only if channels must leave.
 func fleetEstimate(f scheduler.Fleet, last *Status) float64 {
-	demand, byCredit := last.Demand[Fleet], f.Credit/(1+checkShare)
-	// Credit shows a surge at other gateways, and its end, sooner than their reports do. But it comes and goes by a few ladders with their checks.
-	noise := creditNoise * demand / float64(max(last.Carried(), 1))
-	estimate := max(min(f.Admissible, byCredit+noise), byCredit-noise, demand)
+	demand := last.Demand[Fleet]
+	ladder := demand / float64(max(last.Carried(), 1))
+	roomByCredit := f.Credit / (1 + checkShare)
+
+	// The plan's room rests on other gateways' reports. Credit shows a surge there sooner, and its end, but is noisy.
+	// So the plan's figure counts as far as it is within that noise.
+	room := min(f.Admissible, roomByCredit+creditNoise*ladder)
+	room = max(room, roomByCredit-creditNoise*ladder)
+
+	// A lack of room only keeps new channels out. Just two things send away those on air.
+	estimate := max(room, demand)
 	if f.Surplus > 0 {
-		estimate = min(estimate, ration.Sum(f.Ration.Channels).Whole-f.Surplus)
+		withoutSurplus := ration.Sum(f.Ration.Channels).Whole - f.Surplus
+		estimate = min(estimate, withoutSurplus)
 	}
-	if f.Ration.Scope == ration.Everybody && f.Ration.Load > 1 {
-		estimate = min(estimate, byCredit) // Even the lowest renditions may not fit.
+	if trimsEverybody := f.Ration.Scope == ration.Everybody && f.Ration.Load > 1; trimsEverybody {
+		estimate = min(estimate, roomByCredit) // Even the lowest renditions may not fit.
 	}
 	return estimate
 }

@@ -25,6 +25,8 @@ const (
 	shortAfter = 150 * time.Millisecond
 	// What was started by then is over after fullFor.
 	fullFor = 3 * time.Second
+	// A shortage is over once no segment has waited for shortageEndsAfter. A trim has cleared its backlog after trimWorksAfter.
+	shortageEndsAfter, trimWorksAfter = time.Second, deadlines.Gap + fullFor
 	// A segment that has waited harmlessWait for room is still listed whole.
 	harmlessWait = 1200 * time.Millisecond
 	// Each second, the target load falls by targetFall of the whole load for each second that a segment has waited too long.
@@ -61,12 +63,25 @@ type partPlan struct {
 	// busy says that little was free at the last plan, and trims that some gateway cuts ladders.
 	busy, trims, crowded bool
 	// noRoomAt is when a first attempt last found no room, and safeAt when the load was last safe.
-	noRoomAt, safeAt, fullSince, fullUntil time.Time
+	noRoomAt, safeAt time.Time
+	shortage         shortage
+}
+
+// A shortage is a run of plans that each found segments waiting for room.
+type shortage struct{ began, lastSeen time.Time }
+
+// note takes a plan that has found segments waiting.
+func (s *shortage) note(now time.Time) {
+	if now.Sub(s.lastSeen) > shortageEndsAfter {
+		s.began = now
+	}
+	s.lastSeen = now
 }
 
 // overfull reports whether segments have kept waiting for longer than trimming takes to work.
 func (p *partPlan) overfull(now time.Time) bool {
-	return p.fullUntil.Sub(now) > fullFor-time.Second && now.Sub(p.fullSince) > deadlines.Gap+fullFor
+	goesOn := now.Sub(p.shortage.lastSeen) < shortageEndsAfter
+	return goesOn && now.Sub(p.shortage.began) > trimWorksAfter
 }
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
@@ -108,6 +123,7 @@ func (s *Scheduler) planPart(p *part, channels []*channel) {
 	p.measure(f, channels, others)
 	pool := ration.NewPool(p.report, others)
 	if f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare {
+		p.shortage.note(s.now)
 		s.tighten(p, pool, f.Waited)
 	} else {
 		p.relax(pool)
@@ -130,21 +146,32 @@ func (s *Scheduler) planPart(p *part, channels []*channel) {
 
 // measure updates the part's load, and this gateway's share of its capacity.
 func (p *partPlan) measure(f Fleet, channels []*channel, others []ration.Report) {
-	if f.Capacity > 0 {
+	outage := f.Capacity == 0
+	if !outage {
 		p.averageCredit(f)
 	}
+	ours := groupsOf(channels)
+	p.report.Channels = ration.Merge(ours)
+
+	// Gateways that cannot be heard may not give way, so what they hold is no part of the capacity.
+	theirs, unheard := ration.OthersDemand(others, p.heldByOthers, f.Capacity-f.Credit)
+	capacity := f.Capacity - unheard
+
+	p.report.Load = (ration.Sum(ours).Whole + theirs) / max(capacity, cores(1))
+	if outage {
+		p.report.Load = 0 // It is no overload.
+	}
+	p.followRoom(admittedLoad*capacity-theirs, doubtedRoom*capacity)
+}
+
+// groupsOf makes a group of each channel.
+func groupsOf(channels []*channel) []ration.Group {
 	groups := make([]ration.Group, len(channels))
 	for i, c := range channels {
 		whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
 		groups[i] = ration.Group{Rank: c.rank, Whole: whole, Saving: whole - least}
 	}
-	theirs, unheard := ration.OthersDemand(others, p.heldByOthers, f.Capacity-f.Credit)
-	capacity := f.Capacity - unheard                                                // Gateways that cannot be heard may not give way.
-	if p.report.Channels, p.report.Load = ration.Merge(groups), 0; f.Capacity > 0 { // An outage is no overload.
-		p.report.Load = (ration.Sum(groups).Whole + theirs) / max(capacity, cores(1))
-	}
-
-	p.followRoom(admittedLoad*capacity-theirs, doubtedRoom*capacity)
+	return groups
 }
 
 // followRoom moves what is admissible toward the room that there is. It falls at once, and rises at once but for the last, doubted part.
@@ -163,26 +190,32 @@ func (p *partPlan) averageCredit(f Fleet) {
 
 // tighten asks for a trim, or for a deeper one, because segments wait.
 func (s *Scheduler) tighten(p *part, pool ration.Pool, waited time.Duration) {
-	if s.now.After(p.fullUntil.Add(time.Second - fullFor)) {
-		p.fullSince = s.now
-	}
-	p.fullUntil = s.now.Add(fullFor)
-
 	r := &p.report
-	if r.Scope = max(r.Scope, s.scopeToTrim(p, pool)); r.Scope == ration.Nobody {
+	r.Scope = max(r.Scope, s.scopeToTrim(p, pool))
+	if r.Scope == ration.Nobody {
 		return
 	}
-	r.Target = min(cmp.Or(r.Target, safeLoad), safeLoad)
-	if tooLong := (waited - p.bearableWait(s.now, pool.Load)).Seconds(); tooLong > 0 {
-		_, saving := pool.LoadOf(r.Scope)
-		lowered := min(r.Target, pool.Load) * (1 - targetFall*pool.Load*tooLong*planEvery.Seconds())
-		r.Target = min(max(lowered, pool.Load-saving), safeLoad)
+	if r.Target == 0 {
+		r.Target = safeLoad
 	}
+	if tooLong := waited - p.bearableWait(s.now, pool.Load); tooLong > 0 {
+		r.Target = lowerTarget(*r, pool, tooLong)
+	}
+}
+
+// lowerTarget returns a report's next target load, given by how much a segment has waited too long.
+// It is never under what is left once every ladder in the report's scope is down to its lowest rendition.
+func lowerTarget(r ration.Report, pool ration.Pool, tooLong time.Duration) float64 {
+	carried := min(r.Target, pool.Load)
+	fall := targetFall * pool.Load * tooLong.Seconds() * planEvery.Seconds()
+	_, saving := pool.LoadOf(r.Scope)
+	lowest := pool.Load - saving
+	return min(max(carried*(1-fall), lowest), safeLoad)
 }
 
 // scopeToTrim spares channels that fit for a while, since what waits may be only a backlog.
 func (s *Scheduler) scopeToTrim(p *part, pool ration.Pool) ration.Scope {
-	lasting := s.now.Sub(p.fullSince) >= deadlines.Gap
+	lasting := s.now.Sub(p.shortage.began) >= deadlines.Gap
 	newcomers, _ := pool.LoadOf(ration.Newcomers)
 	// After a pause of this gateway's, its channels count twice, since their publishers have sent them to others too.
 	woken := s.now.Sub(s.wokeAt) < deadlines.Gap
@@ -201,7 +234,7 @@ func (p *partPlan) bearableWait(now time.Time, load float64) time.Duration {
 	switch {
 	case load > deepOverload:
 		return 0
-	case load > plainOverload && now.Sub(p.safeAt) < deadlines.Gap+fullFor:
+	case load > plainOverload && now.Sub(p.safeAt) < trimWorksAfter:
 		return 2 * harmlessWait // The backlog is from before the trim took effect.
 	}
 	return harmlessWait

@@ -20,7 +20,7 @@ func (s *Scheduler) isShort(p *part) bool {
 
 // full reports whether a part is crowded, or has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
 func (s *Scheduler) full(p *part) bool {
-	return p.crowded || s.isShort(p) || s.now.Before(p.fullUntil)
+	return p.crowded || s.isShort(p) || s.now.Sub(p.shortage.lastSeen) < fullFor
 }
 
 func (s *Scheduler) openSegments() []*Segment { return s.segments }
