@@ -100,7 +100,7 @@ func (c *channel) apply(epoch, date uint64, feed *v1.ChannelFeed) (added []*segm
 			added = append(added, seg)
 		}
 	}
-	c.noteFedWithdrawals(change.Withdrawals, date)
+	c.noteFedWithdrawals(&change, date)
 	if len(feed.Change) > 0 {
 		if from := proof.Position(change.From); from > c.next.Position {
 			c.seenFrom = from
@@ -213,7 +213,7 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
-	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
+	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || c.withdrawals.stillFed || c.repairing || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}
 	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)

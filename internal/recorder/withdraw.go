@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A feed names a withdrawal only while the playlist has its entry. So until the store has it, each recorder keeps it on its disk.
+// A feed names a withdrawal only for an hour. So until the store has it, each recorder keeps it on its disk.
 
 const withdrawalsFile = "withdrawals"
 
@@ -24,6 +24,8 @@ type withdrawals struct {
 	pending []recording.Withdrawal
 	// known has those that are done too, without their dates.
 	known map[recording.Withdrawal]bool
+	// stillFed says that the last feed had some. If the channel were forgotten, the next would have them all done again.
+	stillFed bool
 }
 
 func (c *channel) noteWithdrawal(w recording.Withdrawal) {
@@ -35,12 +37,15 @@ func (c *channel) noteWithdrawal(w recording.Withdrawal) {
 }
 
 // noteFedWithdrawals takes those of a feed with this date.
-func (c *channel) noteFedWithdrawals(fed []*playlistv1.Withdrawal, date uint64) {
-	// A playlist keeps an entry for under a minute, but longer while its encoder is away or the ledger is down.
-	listedAfter := date - min(date, uint64(time.Hour.Milliseconds()))
-	for _, w := range fed {
-		cursor := recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: proof.Position(w.Position)}
-		c.noteWithdrawal(recording.Withdrawal{Cursor: cursor, Hash: proof.Hash(w.Hash), ListedAfter: listedAfter})
+func (c *channel) noteFedWithdrawals(change *playlistv1.Change, date uint64) {
+	c.withdrawals.stillFed = len(change.Withdrawals) > 0
+	for _, fed := range change.Withdrawals {
+		w := recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: proof.Position(fed.Position)}, Hash: proof.Hash(fed.Hash)}
+		if fed.Position >= change.Oldest {
+			// A playlist keeps an entry for under a minute, but longer while its encoder is away or the ledger is down.
+			w.ListedAfter = date - min(date, uint64(time.Hour.Milliseconds()))
+		}
+		c.noteWithdrawal(w)
 	}
 }
 

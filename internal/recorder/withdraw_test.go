@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -126,6 +127,40 @@ func TestAWithdrawalReachesTheOldestOfManyClipsAndHoldsUpNoRecording(t *testing.
 		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, clip.Manifest.Withdrawn, "the oldest clip still has the wrong video")
 		for _, n := range w.nodes {
 			require.Empty(t, n.Progress(), "the channel is forgotten")
+		}
+	})
+}
+
+// partOf returns the hash of a rendition's first part.
+func partOf(whole proof.Hash) []byte {
+	hash := proof.Sum(whole[:])
+	return hash[:]
+}
+
+func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		for range 2 {
+			w.during(30*time.Second, func() {})
+			time.Sleep(5 * time.Minute)
+		}
+		clip := w.storeClip(0, w.recordings("a")[0].entries[5])
+		time.Sleep(2 * time.Hour)
+
+		w.mu.Lock()
+		c := w.channel("a")
+		c.settings = &v1.RecordingSettings{EarlierUntilUnixMs: time.Now().Add(-time.Hour).UnixMilli()}
+		c.lateWithdrawals = []*playlistv1.Withdrawal{
+			{Position: 3, Hash: c.playlist[3].Renditions[0].Hash[:]},
+			{Position: 5, Hash: partOf(c.playlist[5].Renditions[0].Hash)},
+		}
+		w.mu.Unlock()
+		time.Sleep(time.Minute)
+		want := []proof.Withdrawn{{Entry: 3, Rendition: "720p"}, {Entry: 5, Rendition: "720p"}}
+		require.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+		require.Empty(t, w.recordings("a")[1].Manifest.Withdrawn)
+		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, w.read(&recording.Store{Bucket: w.store.bucket}, clip).Manifest.Withdrawn)
+		for _, n := range w.nodes {
+			require.False(t, n.Progress()[0].HasWithdrawals, "they are done, and are not begun again")
 		}
 	})
 }

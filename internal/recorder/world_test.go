@@ -74,6 +74,8 @@ type channel struct {
 	broadcast      uint64
 	broadcastStart proof.Position
 	blobs          map[proof.Hash][]byte
+	// lateWithdrawals are fed though their entries are forgotten.
+	lateWithdrawals []*playlistv1.Withdrawal
 }
 
 type listing struct {
@@ -192,7 +194,7 @@ func (w *world) list(name string) {
 		e.Proof, _ = blob("proof")
 		for _, rung := range ladder {
 			hash, size := blob(rung.Name)
-			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size})
+			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size, PartHashes: string(partOf(hash))})
 		}
 	}
 	if c.playlist = append(c.playlist, e); c.settings.GetAutomatic() {
@@ -210,7 +212,7 @@ func (w *world) Active() (names []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for name, c := range w.channels {
-		if len(w.kept(c)) > 0 {
+		if len(w.kept(c)) > 0 || len(c.lateWithdrawals) > 0 {
 			names = append(names, name)
 		}
 	}
@@ -250,9 +252,10 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 			}
 		}
 	}
+	change.Oldest, change.Withdrawals = uint64(len(c.playlist)-len(w.kept(c))), append(change.Withdrawals, c.lateWithdrawals...)
 	change.From = uint64(len(c.playlist) - len(change.Entries))
 	encoded, _ := proto.Marshal(change)
-	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart, Heard: c.heard()}
+	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart, Heard: c.heard(), HasWithdrawals: len(change.Withdrawals) > 0}
 }
 
 func (w *world) Date() int64 { return time.Now().UnixMilli() }

@@ -7,7 +7,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A Withdrawal names a listed rendition that a referee has since found wrong. Its bytes stay in their pack, and are never served.
+// A Withdrawal names a listed rendition, or a part of one, that a referee has since found wrong. Its bytes stay in their pack, and are never served.
 type Withdrawal struct {
 	Cursor
 	Hash proof.Hash
@@ -19,8 +19,11 @@ type Withdrawal struct {
 func (h *Head) StillToWithdraw(first int, entries []Entry, withdrawals []Withdrawal) (found []proof.Withdrawn) {
 	for i := range entries {
 		for _, r := range entries[i].Listing.Renditions {
-			name, names := proof.RenditionName(r.Name), func(w Withdrawal) bool { return w.Cursor == entries[i].Cursor && w.Hash == r.Hash }
-			if slices.ContainsFunc(withdrawals, names) && !h.Manifest.IsWithdrawn(first+i, name) {
+			name := proof.RenditionName(r.Name)
+			spoils := func(w Withdrawal) bool {
+				return w.Cursor == entries[i].Cursor && (w.Hash == r.Hash || r.HasPart(w.Hash))
+			}
+			if slices.ContainsFunc(withdrawals, spoils) && !h.Manifest.IsWithdrawn(first+i, name) {
 				found = append(found, proof.Withdrawn{Entry: uint32(first + i), Rendition: name})
 			}
 		}

@@ -82,7 +82,7 @@ func (ch *channel) nextDue(version uint32) Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}
-	due = min(due, ch.uploadLog.expires(), ch.fatesExpire())
+	due = min(due, ch.uploadLog.expires(), ch.fatesExpire(), ch.wrongOutputsExpire())
 	if ch.announced == announcedOnAir {
 		due = min(due, ch.heard.Add(OffAir))
 	}
@@ -110,6 +110,7 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	ch.uploadLog.expire(now)
 	ch.expireFates(now)
 	ch.expireLeases(now)
+	ch.expireWrongOutputs(now)
 	overdue := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		if overdue = overdue || ch.pending[i].due() <= now; overdue {
@@ -123,6 +124,9 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.ended = ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
 	newParts := ch.showOpenParts(version)
+	if newParts || s.next() > next {
+		ch.withdrawSpoiled(next, s.next())
+	}
 	s.retire(now, version, s.next() > next)
 	moved := s.first != old.first || s.next() != next
 	if moved || len(s.listed()) == 0 {

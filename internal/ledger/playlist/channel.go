@@ -58,6 +58,11 @@ type channel struct {
 	uploadLog uploadLog
 	old       oldChannel
 
+	// wrongOutputs is oldest first, and is never changed in place.
+	wrongOutputs []wrongOutput
+	// partsEnd follows the last position that has shown a part. It is 0 if none has.
+	partsEnd proof.Position
+
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
 }

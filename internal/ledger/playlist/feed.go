@@ -27,7 +27,7 @@ func (m *Machine) AppendHeard(names []string, within time.Duration) []string {
 // A Feed is what one who follows a channel's listings needs.
 type Feed struct {
 	Now Time
-	// Change is nil if the channel has never broadcast. It has no parts.
+	// Change is nil if the channel has never broadcast. It has no parts, and its withdrawals are the channel's wrongOutputs.
 	Change []byte
 	// Lifetime is how long before its Until an entry was listed.
 	Lifetime Time
@@ -35,6 +35,8 @@ type Feed struct {
 	BroadcastStart proof.Position
 	// Heard is when that last opened one.
 	Heard Time
+	// HasWithdrawals says that Change has some.
+	HasWithdrawals bool
 }
 
 // Feed is for a follower that has every position before next.
@@ -43,5 +45,7 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	if !ch.hasBroadcast() {
 		return Feed{Now: m.now}
 	}
-	return Feed{m.now, ch.shown.encode(Cursor{Position: next}, nil), ch.lifetime, ch.broadcast.Next, ch.heard}
+	shown := ch.shown
+	shown.withdrawals = convert(ch.wrongOutputs, func(w wrongOutput) Withdrawal { return w.Withdrawal })
+	return Feed{m.now, shown.encode(Cursor{Position: next}, nil), ch.lifetime, ch.broadcast.Next, ch.heard, len(shown.withdrawals) > 0}
 }

@@ -103,6 +103,7 @@ func (ch *channel) showParts(s *slot, version uint32) {
 		ch.shown.addPart(p)
 	}
 	s.committed.Parts, s.partsShown = parts, len(parts)
+	ch.partsEnd = s.entry.Position + 1
 }
 
 func (s *slot) partMs(p *Part) uint32 {
@@ -127,6 +128,7 @@ func (ch *channel) showLastParts(s *slot, version uint32) {
 	ch.showParts(s, version)
 	last := &s.committed.Parts[len(parts)-1]
 	s.entry.Time, s.entry.Discontinuity, s.entry.Private = last.Time, last.Discontinuity, s.entry.Private || last.Private
+	s.entry.Renditions = withPartHashes(s.entry.Renditions, parts)
 }
 
 // cutShort makes a gap of a segment that will never end, and whose position cannot be used again because viewers have seen some of it.

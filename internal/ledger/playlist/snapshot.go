@@ -138,6 +138,7 @@ func (ch *channel) proto() *pb.Channel {
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
+		WrongOutputs: convert(ch.wrongOutputs, wrongOutput.proto), PartsEnd: uint64(ch.partsEnd),
 	}
 }
 
@@ -152,6 +153,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
+		wrongOutputs: convert(m.WrongOutputs, wrongOutputOf), partsEnd: proof.Position(m.PartsEnd),
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {

@@ -49,7 +49,7 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
 			continue
 		}
-		if record := money.RecordedChannel(name); recordedLately(record, date) {
+		if record := money.RecordedChannel(name); recordedLately(record, date) || mayHaveRecordedWrongVideo(record, playlists) {
 			channels[channelOf(record)] = true
 		}
 	}
@@ -105,6 +105,11 @@ func channelOf(record *pb.Channel) recording.Channel {
 func recordedLately(record *pb.Channel, date int64) bool {
 	setting := record.GetSettings().GetRecording()
 	return setting.GetAutomatic() || date-setting.GetEarlierUntilUnixMs() < time.Minute.Milliseconds()
+}
+
+// mayHaveRecordedWrongVideo is for a channel whose recording is off. A verdict can come long after that.
+func mayHaveRecordedWrongVideo(record *pb.Channel, playlists Playlists) bool {
+	return record.GetSettings().GetRecording().GetEarlierUntilUnixMs() != 0 && playlists.Feed(record.Name, math.MaxUint64).HasWithdrawals
 }
 
 // clockLagMs allows for a replica's clock being behind the date, so that the last listing before recording was turned off counts.

@@ -56,6 +56,8 @@ func (l *Library) withdrawFromNewest(
 			failures = errors.Join(failures, err)
 		case head.Written < earliest:
 			return failures
+		case !ref.IsClip() && !head.Deleted && !slices.ContainsFunc(withdrawals, func(w recording.Withdrawal) bool { return w.Before(head.Next) }):
+			return failures // It ended before them all, as older recordings did.
 		case isUnfinishedClip(head) && now < head.Written+uint64(fillLimit.Milliseconds()):
 			failures = errors.Join(failures, errClipUnfinished)
 		default:

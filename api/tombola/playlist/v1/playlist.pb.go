@@ -103,6 +103,7 @@ type Rendition struct {
 	Codecs        string                 `protobuf:"bytes,6,opt,name=codecs" json:"codecs,omitempty"`
 	FrameRate     uint32                 `protobuf:"varint,7,opt,name=frame_rate,json=frameRate" json:"frame_rate,omitempty"`
 	Flags         uint32                 `protobuf:"varint,8,opt,name=flags" json:"flags,omitempty"`
+	PartHashes    []byte                 `protobuf:"bytes,9,opt,name=part_hashes,json=partHashes" json:"part_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +192,13 @@ func (x *Rendition) GetFlags() uint32 {
 		return x.Flags
 	}
 	return 0
+}
+
+func (x *Rendition) GetPartHashes() []byte {
+	if x != nil {
+		return x.PartHashes
+	}
+	return nil
 }
 
 // A Listing says what a segment became, and where its bytes are. With no renditions, the segment is a gap.
@@ -774,7 +782,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12$\n" +
-	"\x0emax_frame_rate\x18\x04 \x01(\rR\fmaxFrameRate\"\xc4\x01\n" +
+	"\x0emax_frame_rate\x18\x04 \x01(\rR\fmaxFrameRate\"\xe5\x01\n" +
 	"\tRendition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -784,7 +792,9 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x06codecs\x18\x06 \x01(\tR\x06codecs\x12\x1d\n" +
 	"\n" +
 	"frame_rate\x18\a \x01(\rR\tframeRate\x12\x14\n" +
-	"\x05flags\x18\b \x01(\rR\x05flags\"\xdc\x01\n" +
+	"\x05flags\x18\b \x01(\rR\x05flags\x12\x1f\n" +
+	"\vpart_hashes\x18\t \x01(\fR\n" +
+	"partHashes\"\xdc\x01\n" +
 	"\aListing\x12>\n" +
 	"\n" +
 	"renditions\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.RenditionR\n" +

@@ -204,17 +204,19 @@ type Channel struct {
 	Bar           *Bar                   `protobuf:"bytes,15,opt,name=bar" json:"bar,omitempty"`
 	BeganUnderBar bool                   `protobuf:"varint,16,opt,name=began_under_bar,json=beganUnderBar" json:"began_under_bar,omitempty"`
 	// An encoded Change with every entry, and the 32 bytes of each listed entry's source.
-	Shown           []byte       `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
-	Sources         []byte       `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
-	Pending         []*Slot      `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
-	SenderConnected *Reading     `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
-	SenderSince     uint64       `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
-	SenderEnds      uint64       `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
-	Uploads         *UploadLog   `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
-	SenderSwitch    *Switch      `protobuf:"bytes,24,opt,name=sender_switch,json=senderSwitch" json:"sender_switch,omitempty"`
-	TakenOver       uint64       `protobuf:"varint,25,opt,name=taken_over,json=takenOver" json:"taken_over,omitempty"`
-	StartedUnixMs   uint64       `protobuf:"varint,26,opt,name=started_unix_ms,json=startedUnixMs" json:"started_unix_ms,omitempty"`
-	Unseen          *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	Shown           []byte         `protobuf:"bytes,17,opt,name=shown" json:"shown,omitempty"`
+	Sources         []byte         `protobuf:"bytes,18,opt,name=sources" json:"sources,omitempty"`
+	Pending         []*Slot        `protobuf:"bytes,19,rep,name=pending" json:"pending,omitempty"`
+	SenderConnected *Reading       `protobuf:"bytes,20,opt,name=sender_connected,json=senderConnected" json:"sender_connected,omitempty"`
+	SenderSince     uint64         `protobuf:"varint,21,opt,name=sender_since,json=senderSince" json:"sender_since,omitempty"`
+	SenderEnds      uint64         `protobuf:"varint,22,opt,name=sender_ends,json=senderEnds" json:"sender_ends,omitempty"`
+	Uploads         *UploadLog     `protobuf:"bytes,23,opt,name=uploads" json:"uploads,omitempty"`
+	SenderSwitch    *Switch        `protobuf:"bytes,24,opt,name=sender_switch,json=senderSwitch" json:"sender_switch,omitempty"`
+	TakenOver       uint64         `protobuf:"varint,25,opt,name=taken_over,json=takenOver" json:"taken_over,omitempty"`
+	StartedUnixMs   uint64         `protobuf:"varint,26,opt,name=started_unix_ms,json=startedUnixMs" json:"started_unix_ms,omitempty"`
+	WrongOutputs    []*WrongOutput `protobuf:"bytes,27,rep,name=wrong_outputs,json=wrongOutputs" json:"wrong_outputs,omitempty"`
+	PartsEnd        uint64         `protobuf:"varint,28,opt,name=parts_end,json=partsEnd" json:"parts_end,omitempty"`
+	Unseen          *UnseenUsage   `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -431,11 +433,77 @@ func (x *Channel) GetStartedUnixMs() uint64 {
 	return 0
 }
 
+func (x *Channel) GetWrongOutputs() []*WrongOutput {
+	if x != nil {
+		return x.WrongOutputs
+	}
+	return nil
+}
+
+func (x *Channel) GetPartsEnd() uint64 {
+	if x != nil {
+		return x.PartsEnd
+	}
+	return 0
+}
+
 func (x *Channel) GetUnseen() *UnseenUsage {
 	if x != nil {
 		return x.Unseen
 	}
 	return nil
+}
+
+type WrongOutput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Withdrawal    *Withdrawal            `protobuf:"bytes,1,opt,name=withdrawal" json:"withdrawal,omitempty"`
+	Until         uint64                 `protobuf:"varint,2,opt,name=until" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WrongOutput) Reset() {
+	*x = WrongOutput{}
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WrongOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WrongOutput) ProtoMessage() {}
+
+func (x *WrongOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WrongOutput.ProtoReflect.Descriptor instead.
+func (*WrongOutput) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WrongOutput) GetWithdrawal() *Withdrawal {
+	if x != nil {
+		return x.Withdrawal
+	}
+	return nil
+}
+
+func (x *WrongOutput) GetUntil() uint64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 // UnseenUsage is that of a channel's newest listings, for as long as a leap would remove them unseen.
@@ -452,7 +520,7 @@ type UnseenUsage struct {
 
 func (x *UnseenUsage) Reset() {
 	*x = UnseenUsage{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +532,7 @@ func (x *UnseenUsage) String() string {
 func (*UnseenUsage) ProtoMessage() {}
 
 func (x *UnseenUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +545,7 @@ func (x *UnseenUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnseenUsage.ProtoReflect.Descriptor instead.
 func (*UnseenUsage) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UnseenUsage) GetHour() uint32 {
@@ -540,7 +608,7 @@ type Slot struct {
 
 func (x *Slot) Reset() {
 	*x = Slot{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +620,7 @@ func (x *Slot) String() string {
 func (*Slot) ProtoMessage() {}
 
 func (x *Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +633,7 @@ func (x *Slot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slot.ProtoReflect.Descriptor instead.
 func (*Slot) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Slot) GetEntry() *Entry {
@@ -693,7 +761,7 @@ type Debut struct {
 
 func (x *Debut) Reset() {
 	*x = Debut{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +773,7 @@ func (x *Debut) String() string {
 func (*Debut) ProtoMessage() {}
 
 func (x *Debut) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +786,7 @@ func (x *Debut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Debut.ProtoReflect.Descriptor instead.
 func (*Debut) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Debut) GetBroadcast() uint64 {
@@ -768,7 +836,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +848,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +861,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_snapshot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *History) GetHours() []uint32 {
@@ -829,7 +897,7 @@ type Outbox_Letter struct {
 
 func (x *Outbox_Letter) Reset() {
 	*x = Outbox_Letter{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +909,7 @@ func (x *Outbox_Letter) String() string {
 func (*Outbox_Letter) ProtoMessage() {}
 
 func (x *Outbox_Letter) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +965,7 @@ type Outbox_Mention struct {
 
 func (x *Outbox_Mention) Reset() {
 	*x = Outbox_Mention{}
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +977,7 @@ func (x *Outbox_Mention) String() string {
 func (*Outbox_Mention) ProtoMessage() {}
 
 func (x *Outbox_Mention) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_snapshot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1049,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\x9b\b\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xff\b\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1011,8 +1079,15 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\rsender_switch\x18\x18 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\fsenderSwitch\x12\x1d\n" +
 	"\n" +
 	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x128\n" +
-	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"q\n" +
+	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x12E\n" +
+	"\rwrong_outputs\x18\x1b \x03(\v2 .tombola.playlist.v1.WrongOutputR\fwrongOutputs\x12\x1b\n" +
+	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x128\n" +
+	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"d\n" +
+	"\vWrongOutput\x12?\n" +
+	"\n" +
+	"withdrawal\x18\x01 \x01(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
+	"withdrawal\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x04R\x05until\"q\n" +
 	"\vUnseenUsage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
@@ -1062,51 +1137,55 @@ func file_tombola_playlist_v1_snapshot_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_snapshot_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tombola_playlist_v1_snapshot_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*Snapshot)(nil),       // 0: tombola.playlist.v1.Snapshot
 	(*Outbox)(nil),         // 1: tombola.playlist.v1.Outbox
 	(*Channel)(nil),        // 2: tombola.playlist.v1.Channel
-	(*UnseenUsage)(nil),    // 3: tombola.playlist.v1.UnseenUsage
-	(*Slot)(nil),           // 4: tombola.playlist.v1.Slot
-	(*Debut)(nil),          // 5: tombola.playlist.v1.Debut
-	(*History)(nil),        // 6: tombola.playlist.v1.History
-	(*Outbox_Letter)(nil),  // 7: tombola.playlist.v1.Outbox.Letter
-	(*Outbox_Mention)(nil), // 8: tombola.playlist.v1.Outbox.Mention
-	(*Rung)(nil),           // 9: tombola.playlist.v1.Rung
-	(*Bar)(nil),            // 10: tombola.playlist.v1.Bar
-	(*Reading)(nil),        // 11: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),      // 12: tombola.playlist.v1.UploadLog
-	(*Switch)(nil),         // 13: tombola.playlist.v1.Switch
-	(*Entry)(nil),          // 14: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 15: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil), // 16: tombola.playlist.v1.CommittedParts
-	(*Notice)(nil),         // 17: tombola.playlist.v1.Notice
+	(*WrongOutput)(nil),    // 3: tombola.playlist.v1.WrongOutput
+	(*UnseenUsage)(nil),    // 4: tombola.playlist.v1.UnseenUsage
+	(*Slot)(nil),           // 5: tombola.playlist.v1.Slot
+	(*Debut)(nil),          // 6: tombola.playlist.v1.Debut
+	(*History)(nil),        // 7: tombola.playlist.v1.History
+	(*Outbox_Letter)(nil),  // 8: tombola.playlist.v1.Outbox.Letter
+	(*Outbox_Mention)(nil), // 9: tombola.playlist.v1.Outbox.Mention
+	(*Rung)(nil),           // 10: tombola.playlist.v1.Rung
+	(*Bar)(nil),            // 11: tombola.playlist.v1.Bar
+	(*Reading)(nil),        // 12: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),      // 13: tombola.playlist.v1.UploadLog
+	(*Switch)(nil),         // 14: tombola.playlist.v1.Switch
+	(*Withdrawal)(nil),     // 15: tombola.playlist.v1.Withdrawal
+	(*Entry)(nil),          // 16: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 17: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil), // 18: tombola.playlist.v1.CommittedParts
+	(*Notice)(nil),         // 19: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	7,  // 2: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	8,  // 3: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	9,  // 4: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
-	5,  // 5: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
-	6,  // 6: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	10, // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
-	4,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	11, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	12, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	13, // 11: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
-	3,  // 12: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
-	14, // 13: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	11, // 14: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	15, // 15: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	16, // 16: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	17, // 17: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 2: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	9,  // 3: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	10, // 4: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	6,  // 5: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
+	7,  // 6: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
+	11, // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
+	5,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
+	12, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	13, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	14, // 11: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	3,  // 12: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
+	4,  // 13: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	15, // 14: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	16, // 15: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	12, // 16: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	17, // 17: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	18, // 18: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	19, // 19: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
@@ -1124,7 +1203,7 @@ func file_tombola_playlist_v1_snapshot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_snapshot_proto_rawDesc), len(file_tombola_playlist_v1_snapshot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,107 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The first segment of these tests has three parts. Each rendition's hash is its number here, and those of its parts follow that.
+// The last part of "remade" is a gap.
+var wholeHashes = []Rendition{{Name: "high", Hash: proof.Hash{10}}, {Name: "low", Hash: proof.Hash{20}}, {Name: "remade", Hash: proof.Hash{30}}}
+
+func numberedPart(index int, wholes []Rendition) *pb.Part {
+	part := Part{Index: index, Last: index == 2, Seal: proof.Hash{byte(index)}}
+	for _, r := range wholes {
+		part.Renditions = append(part.Renditions, PartRendition{Name: r.Name, Hash: proof.Hash{r.Hash[0] + 1 + byte(index)}})
+	}
+	return part.Proto()
+}
+
+func showingTwoParts(t *testing.T) *leader {
+	l := newLeader()
+	l.apply(newStart("news", "nonce"), l.aboutHeader("lease", 1))
+	for index := range 2 {
+		cmd := l.aboutHeader("lease", 1)
+		cmd.Op = &pb.Command_AddPart{AddPart: &pb.AddPart{
+			Segment: SegmentOf(cmd), Part: numberedPart(index, wholeHashes), Input: &pb.PartInput{Engines: make([]string, 3)},
+		}}
+		require.Zero(t, l.apply(cmd).Results[0].Refusal)
+	}
+	return l
+}
+
+func (l *leader) listLastPart(t *testing.T) {
+	cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: wholeHashes}, 30_000)
+	cmd.GetDecide().PartsSeen, cmd.GetDecide().Parts = 2, []*pb.Part{numberedPart(2, wholeHashes[:2])}
+	require.Zero(t, l.apply(cmd).Results[0].Refusal)
+}
+
+func (l *leader) findWrong(t *testing.T, number byte) {
+	hash := proof.Hash{number}
+	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{Hashes: [][]byte{hash[:]}}}}).Results[0].Refusal)
+}
+
+func numbersOf(withdrawals []Withdrawal) []byte {
+	return convert(withdrawals, func(w Withdrawal) byte { return w.Hash[0] })
+}
+
+func TestAWrongOutputSpoilsOnlyWhatWasMadeWithIt(t *testing.T) {
+	for wrong, want := range map[byte][]byte{12: {12, 13, 10}, 20: {21, 22, 23, 20}, 31: {31, 32}, 30: {30}, 99: {99}} {
+		l := showingTwoParts(t)
+		l.listLastPart(t)
+		l.findWrong(t, wrong)
+		l.findWrong(t, wrong)
+		require.ElementsMatch(t, want, numbersOf(l.machine.View("news").Withdrawals), "%d is found after the listing", wrong)
+
+		l = showingTwoParts(t)
+		l.findWrong(t, wrong)
+		l.restart(t)
+		l.listLastPart(t)
+		require.ElementsMatch(t, want, numbersOf(l.machine.View("news").Withdrawals), "%d is found before the listing", wrong)
+	}
+	l := showingTwoParts(t)
+	l.findWrong(t, 11)
+	require.Equal(t, []byte{11, 12}, numbersOf(l.machine.View("news").Withdrawals), "with no listing")
+}
+
+func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
+	l := showingTwoParts(t)
+	l.listLastPart(t)
+	for position := range proof.Position(PartsKeptFor + 1) {
+		l.apply(decideOf(l.openOf("news", 1, position+1, fmt.Sprint("source", position), 1, 0), listingBy("gateway"), 30_000))
+	}
+	l.restart(t)
+	require.Empty(t, l.machine.View("news").Parts)
+	l.findWrong(t, 12)
+	l.findWrong(t, 31)
+	require.ElementsMatch(t, []byte{12, 10, 31}, numbersOf(l.machine.View("news").Withdrawals))
+	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{Position: 5}), "the channel has had only whole segments since")
+}
+
+func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
+	l, wrong := showingTwoParts(t), Withdrawal{Hash: proof.Hash{12}}
+	l.listLastPart(t)
+	l.wait((48 * time.Hour).Milliseconds())
+	require.Empty(t, l.machine.AppendActive(nil))
+	require.True(t, l.machine.OwesWithdrawal("news", wrong))
+
+	l.findWrong(t, 12)
+	l.restart(t)
+	l.wait((wrongOutputsKeptFor - time.Minute).Milliseconds())
+	require.False(t, l.machine.OwesWithdrawal("news", wrong))
+	require.Equal(t, []string{"news"}, l.machine.AppendActive(nil))
+	fed, err := DecodeChange(l.machine.Feed("news", 1).Change)
+	require.NoError(t, err)
+	require.Equal(t, []Withdrawal{wrong}, fed.withdrawals)
+	require.Empty(t, l.machine.View("news").Withdrawals)
+
+	l.wait((2 * time.Minute).Milliseconds())
+	require.Empty(t, l.machine.AppendActive(nil))
+	require.False(t, l.machine.Feed("news", 1).HasWithdrawals)
+}
