@@ -42,24 +42,31 @@ func (h heap) dueAfter(last heap) bool {
 // A steering applies a plan to the runtime.
 type steering struct {
 	plan
+	// heap is the last one that was read.
 	heap heap
 	// collection is nil unless one has been started, and has not been seen to end.
 	collection <-chan struct{}
 }
 
-// steer takes a sample, as plan.observe does. One that overlaps a collection says nothing about the load.
+// steer sets GOMAXPROCS after each sample of the load. Its arguments are those of plan.observe.
 func (s *steering) steer(span, cpu, lag time.Duration) {
 	if s.collection != nil {
+		// A sample that overlaps a collection says nothing about the load, so the plan does not see it.
 		s.giveCoresBackIfCollected()
 		return
 	}
 	s.observe(span, cpu, lag)
-	last := s.heap
-	if s.heap = readHeap(); s.cores < s.most && s.heap.dueAfter(last) {
+
+	current := readHeap()
+	collectionDue := current.dueAfter(s.heap)
+	s.heap = current
+
+	canAddCores := s.cores < s.most
+	if collectionDue && canAddCores {
 		s.collect()
-	} else {
-		runtime.GOMAXPROCS(s.cores)
+		return
 	}
+	runtime.GOMAXPROCS(s.cores)
 }
 
 // collect adds cores, and starts a collection on them.
