@@ -9,8 +9,13 @@ import (
 // so the order of the members says in which site the leader is. Only a group that is busy enough to be worth a node moves to its own.
 const loadTicks = 80
 
+// What a leader writes in its first takeoverTicks is not load: its machine's opening entry, and the commands that clients send again.
+// If it counted, each move would be the reason for the next.
+const takeoverTicks = 20
+
 // A load is how much log a leader has written lately.
 type load struct {
+	// ticks counts from the election, and bytes from the last measurement.
 	ticks, bytes int
 	// rate is the bytes a second of the last whole loadTicks, if measured.
 	rate     int
@@ -18,8 +23,13 @@ type load struct {
 }
 
 func (l *load) tick() {
-	if l.ticks++; l.ticks == loadTicks {
-		*l = load{rate: l.bytes / int(loadTicks*TickInterval/time.Second), measured: true}
+	l.ticks++
+	switch counted := l.ticks - takeoverTicks; {
+	case counted <= 0:
+		l.bytes = 0
+	case counted%loadTicks == 0:
+		l.rate, l.measured = l.bytes/int(loadTicks*TickInterval/time.Second), true
+		l.bytes = 0
 	}
 }
 

@@ -121,6 +121,25 @@ func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
 	})
 }
 
+// A playlist group's new leader begins by writing down every gateway's clock, and gateways send it their open commands again.
+func TestScriptWhatANewLeaderWritesFirstDoesNotMoveItsGroup(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		hosts[0].stall(2 * time.Second)
+		w.await("the groups' return", hosts[0].leadsAll)
+		first, written := hosts[0].status[1].Term, uint64(0)
+		for range 400 {
+			for _, h := range hosts {
+				if s := h.status[1]; s.Leading && s.Term != written {
+					written = s.Term
+					w.propose(h, 1, make([]byte, 5<<20), ignore)
+				}
+			}
+			w.runFor(50 * time.Millisecond)
+		}
+		require(written == first, "an idle group moved %d times in 20 s", written-first)
+	})
+}
+
 func TestScriptGroupsAreNotHandedBackToANodeThatIsStopping(t *testing.T) {
 	script(t, 5, func(w *world, hosts []*host) {
 		hosts[0].do((*core.Core).Retire)

@@ -35,3 +35,20 @@ On 155 machines, the first node was paused for 10 s. Within 0.7 s, three groups 
 Only the first node had ever been full, and a failed node's spread rate no longer counted. It now does. A node that restarts still has to learn its rate again, which takes 4 s.
 
 A leader that is full also hands no group to another node that is full, unless it must go. Each handover has every gateway send its open commands again.
+
+## Idle groups that moved every 6 s
+
+With 150 gateways and no channel, the playlist groups went from the first node to their own and back every 6 s.
+The first guess was only that the node had learned too low a rate while the gateways connected. That moves a group once, and not back.
+
+A new leader's first entry has a reading of every gateway's clock, which is several times what an idle group writes in 2 s. So the first measurement of every leader was over the learned rate, and the second was under half of it.
+That gives 2 s at the first node and 4 s at the group's own, which is the period that was seen. The cause was worked out from that period, and not seen again on those machines.
+
+A leader now counts nothing that it writes in its first 500 ms. In the simulator, an idle group whose leaders each begin with one large entry moved 6 times in 20 s before, and not at all after.
+It costs a busy group 500 ms more before it reaches its own node. To skip the whole first measurement would have cost 2 s.
+
+## A leader on a slowed machine: not changed
+
+A node that lost 2.3 of its 4 cores kept its own group, whose mean commit rose from 14 to 45 ms. No segment was lost to that.
+The simple rule, that a full leader hands its group to an idler node, is not safe: leading is what makes a node full, so the group would go round all the nodes, and each move makes every gateway send its commands again.
+It needs a measure of a machine's speed that does not depend on leading, or a growing ban like that for a full link. Neither is built.
