@@ -29,43 +29,85 @@ func ask(ctx context.Context, links []*link, patience time.Duration, requestFor 
 	if len(links) == 0 || ctx.Err() != nil {
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
-	deadline, hasDeadline := ctx.Deadline()
-	answers, poll := make(chan answer, len(links)), time.NewTicker(2*linkPoll)
+	q := &inquiry{unasked: links, requestFor: requestFor, patience: patience, answers: make(chan answer, len(links)), failure: errRefused}
+	poll := time.NewTicker(2 * linkPoll)
 	defer poll.Stop()
-	var owing []*link
-	for asked, failure := time.Now(), errRefused; ; {
-		hopeful := slices.ContainsFunc(owing, (*link).answering)
-		// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
-		for len(links) > 0 && (!hopeful || time.Since(asked) > patience && links[0].prompt()) {
-			switch l := links[0]; {
-			case hasDeadline && l.answering() && l.queued() > time.Until(deadline):
-				failure = errSilent // It would come too late, and hold up those behind it.
-			case l.send(requestFor(l), answers):
-				slowPeers.Add(float64(min(len(owing), 1)))
-				owing, asked, hopeful = append(owing, l), time.Now(), true
-			default:
-				failure = errNoLink
-			}
-			links = links[1:]
+	for {
+		if q.needsAnotherPeer() {
+			q.askNextPeer(ctx)
 		}
-		if len(owing) == 0 {
-			return answer{}, failure
-		} else if !hopeful && time.Since(asked) > giveUpAfter {
+		if len(q.awaited) == 0 {
+			return answer{}, q.failure
+		}
+		if !q.awaitsLivePeer() && time.Since(q.lastAskedAt) > giveUpAfter {
 			return answer{}, errSilent
 		}
 		select {
-		case a := <-answers:
+		case a := <-q.answers:
 			if a.err == nil {
 				return a, nil
-			} else if !errors.Is(a.err, errRefused) {
-				failure = a.err
 			}
-			owing = slices.DeleteFunc(owing, func(l *link) bool { return l.greeting == a.from })
+			q.noteFailure(a)
 		case <-poll.C:
 		case <-ctx.Done():
 			return answer{}, ctx.Err()
 		}
 	}
+}
+
+// An inquiry is the state of one call of ask.
+type inquiry struct {
+	requestFor func(*link) request
+	patience   time.Duration
+	answers    chan answer
+	// awaited holds the peers that have been asked, and have not answered.
+	unasked, awaited []*link
+	lastAskedAt      time.Time
+	// failure is the error to return if nobody says yes: the latest that was no refusal, or else errRefused.
+	failure error
+}
+
+// awaitsLivePeer reports whether any awaited peer still shows life.
+func (q *inquiry) awaitsLivePeer() bool { return slices.ContainsFunc(q.awaited, (*link).answering) }
+
+func (q *inquiry) needsAnotherPeer() bool {
+	if len(q.unasked) == 0 {
+		return false
+	}
+	if !q.awaitsLivePeer() {
+		return true
+	}
+	// If the next one is slow too, the trouble is this gateway's link, and a second request would add to it.
+	return time.Since(q.lastAskedAt) > q.patience && q.unasked[0].prompt()
+}
+
+// askNextPeer sends the request to the first unasked peer that can take it, if there is one.
+func (q *inquiry) askNextPeer(ctx context.Context) {
+	deadline, hasDeadline := ctx.Deadline()
+	for len(q.unasked) > 0 {
+		l := q.unasked[0]
+		q.unasked = q.unasked[1:]
+		if hasDeadline && l.answering() && l.queued() > time.Until(deadline) {
+			q.failure = errSilent // The answer would come too late, and hold up those behind it.
+			continue
+		}
+		if !l.send(q.requestFor(l), q.answers) {
+			q.failure = errNoLink
+			continue
+		}
+		if len(q.awaited) > 0 {
+			slowPeers.Inc()
+		}
+		q.awaited, q.lastAskedAt = append(q.awaited, l), time.Now()
+		return
+	}
+}
+
+func (q *inquiry) noteFailure(a answer) {
+	if !errors.Is(a.err, errRefused) {
+		q.failure = a.err
+	}
+	q.awaited = slices.DeleteFunc(q.awaited, func(l *link) bool { return l.greeting == a.from })
 }
 
 // awaitingLinks tries again for a short while if an attempt failed for want of a link.
@@ -109,27 +151,41 @@ func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnatio
 	})
 }
 
-// fetch asks the named holders, and then the others in the order in which copies are handed on.
-// That passes over those that were full at the time, so any that answers may have it.
+// fetch gets a blob from another gateway. The error is errRefused only if both named holders are known to lack it.
 func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, holders [2]string) (answer, error) {
-	links, named, unlinked := s.ranked(channel), 0, false
-	for _, name := range slices.Backward(holders[:]) {
-		if slices.ContainsFunc(links, func(l *link) bool { return l.name == name }) {
-			preferring(links, 1, func(l *link) bool { return l.name == name })
-			named++
+	others, allLinked := s.ranked(channel), true
+	var named []*link
+	for _, name := range holders {
+		if i := slices.IndexFunc(others, func(l *link) bool { return l.name == name }); i >= 0 {
+			named = append(named, others[i])
+			others = slices.Delete(others, i, i+1)
 		} else if name != "" && name != s.cfg.Self {
-			unlinked = true
+			allLinked = false
 		}
 	}
-	if len(links) == 0 && !unlinked {
-		return answer{}, errRefused
+	links := fetchOrder(named, others)
+	if len(links) == 0 && allLinked {
+		return answer{}, errRefused // This gateway is the only holder.
 	}
-	preferring(links[:named], 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
-	depth := max(searchDepth, len(slices.DeleteFunc(slices.Clone(links[named:]), func(l *link) bool { return !l.answering() })))
-	links = preferring(links[:named+len(preferring(links[named:], depth, (*link).answering))], len(links), (*link).answering)
 	a, err := ask(ctx, links, fetchPatience, func(*link) request { return request{kind: kindFetch, head: &fetchRequest{channel, hash}} })
-	if unlinked && errors.Is(err, errRefused) {
-		err = errNoLink
+	if errors.Is(err, errRefused) && !allLinked {
+		return a, errNoLink
 	}
 	return a, err
+}
+
+// fetchOrder returns the peers to ask: the named holders, and then the others in the order in which copies are handed on.
+// Silent peers of either kind go last.
+func fetchOrder(named, others []*link) []*link {
+	preferring(named, 1, (*link).prompt) // A request waits behind this gateway's copies on its link.
+	// A copy passes over gateways that are full, so any that answers may have it. Silent ones only make up searchDepth.
+	answering := 0
+	for _, l := range others {
+		if l.answering() {
+			answering++
+		}
+	}
+	others = preferring(others, max(answering, searchDepth), (*link).answering)
+	links := slices.Concat(named, others)
+	return preferring(links, len(links), (*link).answering)
 }
