@@ -180,3 +180,38 @@ func TestAttemptThatNeverLeftCostsNothingAndStartsAgain(t *testing.T) {
 	requireComplete(t, o)
 	require.Zero(t, holder.failures)
 }
+
+func TestHedgeThatIsHeldUpWhileItWaitsForReadingReadsAgain(t *testing.T) {
+	for _, obstacle := range []string{"lease", "budget"} {
+		t.Run(obstacle, func(t *testing.T) {
+			w := warm(t, 20)
+			mayBuy := true
+			o := w.whole(0, func(o *outcome) { o.MayBuy = func() bool { return mayBuy } })
+			holder, _ := w.holder(o)
+			holder.flooding = true
+			for _, task := range holder.running {
+				task.withheld = true
+			}
+			w.until(t, holder.attempts[0].lags)
+			require.Zero(t, w.Counts.Tasks[purposeHedge], "the hedge waits for the link to be read")
+
+			if obstacle == "lease" {
+				mayBuy = false
+			} else {
+				w.hedges = -hedgeBurst
+			}
+			w.run(time.Second)
+			holder.unread = true
+			for _, task := range holder.running {
+				task.withheld = false
+			}
+			w.run(time.Second)
+			mayBuy, w.hedges = true, leastBurst
+			w.run(200 * time.Millisecond)
+			holder.unread = false
+			w.run(time.Second)
+			requireComplete(t, o)
+			require.Zero(t, w.Counts.Tasks[purposeHedge])
+		})
+	}
+}

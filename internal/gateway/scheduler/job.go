@@ -45,6 +45,8 @@ type job struct {
 	bill   *bill
 	// left says that it has left an engine on which it could not be checked.
 	left bool
+	// readBy is how far its tasks' links must be read before a hedge starts, or zero.
+	readBy time.Time
 
 	// avoid holds the workers that failed it. engineFailures counts those whose failure may be the source's.
 	avoid          []*Worker

@@ -53,6 +53,7 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 			if why, ok := s.nextTask(j, keepingUp); ok {
 				if s.hedging(j) && !s.mayHedge(j) || why == purposeDispute && j.mayBeProposed() {
 					waits = true
+					resetReadBy(j)
 					continue
 				}
 				lacking[why] = append(lacking[why], j)
@@ -78,6 +79,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	}
 	seg := jobs[0].seg
 	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
+		resetReadBy(jobs...)
 		return false
 	}
 	if why == purposeCheck && s.checkOnIdleReferee(jobs) {
@@ -114,7 +116,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 			}
 		}
 	}
-	seg.readBy = time.Time{}
+	resetReadBy(jobs...)
 	// What no worker can be found or paid for is checked by a referee.
 	if why == purposeCheck && s.place(jobs, purposeReferee) {
 		return true
@@ -141,17 +143,30 @@ func (s *Scheduler) reach(seg *Segment) ticket.Rate {
 }
 
 // awaitsReading reports whether a job would be bought again for lagging, though its result may lie unread.
-// The time to read up to is fixed when the purchase is first possible, so no worker can put it off.
+// The time to read up to is fixed when the purchase becomes possible, so no worker can put it off.
 func (s *Scheduler) awaitsReading(jobs []*job) bool {
-	seg := jobs[0].seg
-	seg.readBy = cmp.Or(seg.readBy, s.now)
+	awaits := false
 	for _, j := range jobs {
-		if s.hedging(j) && j.has(func(t *task) bool { return t.state == running && t.hasAll() && !t.worker.link.CaughtUp(seg.readBy) }) {
-			return true
+		if s.hedging(j) {
+			j.readBy = cmp.Or(j.readBy, s.now)
+			awaits = awaits || j.has((*task).mayBeUnread)
 		}
 	}
-	seg.readBy = time.Time{}
-	return false
+	if !awaits {
+		resetReadBy(jobs...)
+	}
+	return awaits
+}
+
+func (t *task) mayBeUnread() bool {
+	return t.state == running && t.hasAll() && !t.worker.link.CaughtUp(t.job.readBy)
+}
+
+// resetReadBy is for jobs whose purchase is made, or is held up by something else. The next must first read all that has come meanwhile.
+func resetReadBy(jobs ...*job) {
+	for _, j := range jobs {
+		j.readBy = time.Time{}
+	}
 }
 
 func (s *Scheduler) burst() float64 {

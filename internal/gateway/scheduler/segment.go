@@ -113,8 +113,6 @@ type Segment struct {
 	proposed, gap bool
 	// damageDoubted says that a referee was asked whether its source is damaged.
 	damageDoubted bool
-	// readBy is how far its links must be read before a hedge starts, or zero.
-	readBy time.Time
 	// outputAt is when it first had an output that could be listed.
 	outputAt time.Time
 	// No worker has had room for its first attempt from waitingSince to noRoomAt.
