@@ -43,6 +43,7 @@ func (c *channel) noteUse(s *slot, r *attempt) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.uses[withoutTicketBits(r.TaskKey)] = u
+		c.noteTakeover(s, r)
 	}
 }
 
@@ -118,6 +119,9 @@ func (b *book) checkCharge(winner *issued) {
 		unreadHedge := winner == nil && slices.ContainsFunc(b.gateways(), func(gateway string) bool { return len(b.faults[gateway]) > 0 })
 		if b.breaks(chargedForCause, u == networksWaste && !unreadHedge) {
 			b.report(chargedForCause, "%s charged %s %d for %s, whose job that gateway did not list", b, b.last.Account, b.last.Prize, what)
+		}
+		if winner != nil {
+			b.checkOneGatewayCharges(winner)
 		}
 	case tombolav1.Book_CHARGE_REFUNDED, tombolav1.Book_CHARGE_FLAGGED:
 		switch listed := u == listedJob || u == listedAtFailure; {

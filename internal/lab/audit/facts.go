@@ -39,6 +39,8 @@ type audit struct {
 	doubts map[record.TaskKey]allowance
 	// uses has the tasks whose tickets were not surely for a listed job.
 	uses map[record.TaskKey]use
+	// takeovers has the tasks of each listed position that more than one gateway worked on.
+	takeovers map[record.TaskKey]*takeover
 	// quickest is, by rendition, the least time that any right result of an honest worker took.
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
@@ -63,6 +65,7 @@ func newAudit(run *record.Run) *audit {
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
 		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, covered: map[record.TaskKey]bool{},
 		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
+		takeovers: map[record.TaskKey]*takeover{},
 	}
 	for i, w := range run.Workers {
 		a.workers[w.Key], a.isWorker[w.Name] = uint32(i), !w.Referee
