@@ -21,7 +21,11 @@ import (
 
 // takeOver starts a successor to an ingest node's process, and waits until it has the ports.
 func takeOver(t *testing.T, node *cluster.Node, env ...string) *cluster.Process {
-	cmd, log := exec.Command(binary, "ingest", "--take-over", "--config", node.ConfigFile()), filepath.Join(t.TempDir(), "log")
+	return takeOverWith(t, binary, node, env...)
+}
+
+func takeOverWith(t *testing.T, program string, node *cluster.Node, env ...string) *cluster.Process {
+	cmd, log := exec.Command(program, "ingest", "--take-over", "--config", node.ConfigFile()), filepath.Join(t.TempDir(), "log")
 	cmd.Env = append(os.Environ(), env...)
 	process, err := cluster.Spawn(cmd, log)
 	require.NoError(t, err)

@@ -202,10 +202,15 @@ func (h *Host) noteCrashes() {
 }
 
 func (h *Host) noteCrash(n *node) bool {
-	if !n.crashed && !n.Running() {
+	if !n.crashed && !n.Running() && !n.handedOver() {
 		n.crashed = true
 		h.record.Write(&record.Fault{Node: n.Name, Do: record.Crash, Began: h.clock.Now(), Ended: record.Never})
 		slog.Error("a node ended by itself", "node", n.Name, "state", n.Process().State(), "log", n.LogFile(), "tail", n.LogTail(3))
 	}
 	return n.crashed
+}
+
+// handedOver reports whether a node that has ended is an ingest process that left its ports to a successor.
+func (n *node) handedOver() bool {
+	return n.Role == cluster.Ingest && n.Process().State().Success() && n.Ready(context.Background()) == nil
 }

@@ -157,6 +157,7 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 		usual := channel.Basis()
 		run.Channels = append(run.Channels, record.Channel{
 			Name: channel.Name, Account: channel.Account, Width: usual.Width, Height: usual.Height, MadeAs: channel.MadeAs(),
+			External: plan.Scenario.Channels[channel.Group].External,
 		})
 	}
 	for _, name := range plan.Operators {

@@ -69,7 +69,11 @@ func (a *audit) checkBooks(dir string) error {
 			views++
 		}
 	})
+	external := a.run.ExternalAccounts()
 	for _, b := range books {
+		if external[b.last.GetAccount()] {
+			continue
+		}
 		b.checkTickets()
 		b.checkRedemptions()
 		b.checkVoids()

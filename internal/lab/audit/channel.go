@@ -155,7 +155,7 @@ func (a *audit) checkChannels(dir string) error {
 		}
 	})
 	for _, c := range channels {
-		if err == nil {
+		if err == nil && !c.External {
 			err = c.check()
 		}
 	}

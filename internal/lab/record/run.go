@@ -80,6 +80,20 @@ type Channel struct {
 	Height int `json:"height"`
 	// MadeAs, if the picture is small, gives for each rung the one whose job should make it.
 	MadeAs []int `json:"made_as,omitempty"`
+	// External says that the lab does not send to it, so the record has only what workers saw of it.
+	External bool `json:"external,omitempty"`
+}
+
+// ExternalAccounts returns, by name, those that have only external channels.
+func (r *Run) ExternalAccounts() map[string]bool {
+	external := map[string]bool{}
+	for _, c := range r.Channels {
+		name := r.Accounts[c.Account].Name
+		if soFar, seen := external[name]; soFar || !seen {
+			external[name] = c.External
+		}
+	}
+	return external
 }
 
 // An Operator was given Funded before the load began, and pays its workers' bonds from that.

@@ -119,7 +119,7 @@ func (p *Plan) planBroadcasts(r *rand.Rand, g Channels, period time.Duration) []
 	from := max(-p.Warmup, g.ArriveS.drawTime(r, Seconds(p.WarmupS*(r.Float64()*2/3-1))))
 	end := min(p.Duration, g.LeaveS.drawTime(r, p.Duration))
 	var broadcasts []Broadcast
-	for from < end {
+	for from < end && !g.External {
 		first := from + ((phase-from)%period+period)%period
 		until := min(end, first+g.LifeS.drawTime(r, end-first))
 		if until <= first {

@@ -99,6 +99,7 @@ type Channels struct {
 	Cost      Dist    `yaml:"cost"`
 	Gateways  []int   `yaml:"gateways"`
 	Send      Sending `yaml:"send"`
+	External  bool    `yaml:"external"`
 	Encoder   `yaml:",inline"`
 	Mishaps   `yaml:",inline"`
 }
