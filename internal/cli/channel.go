@@ -76,12 +76,12 @@ func (r channelResult) Print(w io.Writer) {
 	if !strings.HasPrefix(r.Push, "https:") {
 		securePush, plainPush = "", r.Push
 	}
-	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS push", securePush,
+	lines(w, "Stream key", r.StreamKey, "RTMPS", r.RTMPS, "Encrypted SRT", r.EncryptedSRT, "HTTPS upload", securePush,
 		"Backup RTMPS", r.BackupRTMPS, "Backup encrypted SRT", r.BackupEncryptedSRT,
 		"Playlist", r.Playlist, "Low-latency playlist", r.LowLatencyURL, "Watch", r.Watch, "Thumbnail", r.Thumbnail, "Gateways", strings.Join(r.Gateways, ","))
 	if r.RTMP+r.SRT+plainPush != "" {
 		fmt.Fprintln(w, "\nThese reveal the stream key to the networks on the way, so use them only on one that you trust:")
-		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", plainPush, "Backup RTMP", r.BackupRTMP, "Backup SRT", r.BackupSRT)
+		lines(w, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP upload", plainPush, "Backup RTMP", r.BackupRTMP, "Backup SRT", r.BackupSRT)
 	}
 	if r.StreamKey != "" {
 		fmt.Fprintln(w, "\nThe stream key is secret, and cannot be shown again.")

@@ -67,9 +67,24 @@ func (s *Summary) diagnoseReleases() {
 
 func describeRelease(release string) string { return cmp.Or(release, "unknown") }
 
+// groupByRelease joins the names of the nodes that differ in nothing else, so that a few rows show every node.
+func groupByRelease(nodes []NodeRelease) (groups []NodeRelease) {
+	for _, n := range nodes {
+		i := slices.IndexFunc(groups, func(g NodeRelease) bool {
+			return g.Role == n.Role && g.Release == n.Release && g.Knows == n.Knows && g.Mismatch == n.Mismatch
+		})
+		if i < 0 {
+			groups = append(groups, n)
+		} else {
+			groups[i].Name += ", " + n.Name
+		}
+	}
+	return groups
+}
+
 func (s *Summary) writeReleases(w io.Writer, rows int) {
-	table(w, rows, "NODE\tROLE\tRELEASE\tKNOWS VERSION", s.Versions.Nodes, func(n NodeRelease) []any {
-		return []any{n.Name, n.Role, describeRelease(n.Release) + either(n.Mismatch == "", "", ", "+n.Mismatch), either(n.Knows == 0, "-", fmt.Sprint(n.Knows))}
+	table(w, rows, "ROLE\tRELEASE\tKNOWS VERSION\tNODES", groupByRelease(s.Versions.Nodes), func(n NodeRelease) []any {
+		return []any{n.Role, describeRelease(n.Release) + either(n.Mismatch == "", "", ", "+n.Mismatch), either(n.Knows == 0, "-", fmt.Sprint(n.Knows)), n.Name}
 	})
 	workers := map[string]int{}
 	for _, worker := range s.Workers {
