@@ -1,16 +1,13 @@
 package recorder
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // An indexFolder has the tip and the full pages of each live recording that the recorder owns or backs up.
@@ -25,26 +22,13 @@ func (f indexFolder) path(c recording.Channel, file string) string {
 	return filepath.Join(string(f), channelFileName(c), file)
 }
 
-// write puts a hash before the data, by which readChecked finds a torn file.
 func (f indexFolder) write(c recording.Channel, file string, data []byte) error {
-	if err := os.MkdirAll(f.path(c, ""), 0o700); err != nil {
-		return err
-	}
-	hash := proof.Sum(data)
-	if err := os.WriteFile(f.path(c, "draft"), slices.Concat(hash[:], data), 0o600); err != nil {
-		return err
-	}
-	return os.Rename(f.path(c, "draft"), f.path(c, file))
+	return recording.WriteChecked(f.path(c, file), data)
 }
 
-// readChecked returns nil for a file that is missing or damaged.
-func readChecked(path string) []byte {
-	file, _ := os.ReadFile(path)
-	data := file[min(len(file), len(proof.Hash{})):]
-	if hash := proof.Sum(data); !bytes.HasPrefix(file, hash[:]) {
-		return nil
-	}
-	return data
+func (f indexFolder) hasTip(c recording.Channel) bool {
+	_, err := os.Stat(f.path(c, tipFile))
+	return err == nil
 }
 
 // remove may fail. A channel that stays is found to be finished after the next start.
@@ -55,39 +39,50 @@ func (r *Recorder) loadIndexes() {
 	channels, _ := os.ReadDir(r.Index)
 	for _, channel := range channels {
 		folder := filepath.Join(r.Index, channel.Name())
-		if tip, err := recording.DecodeTip(readChecked(filepath.Join(folder, tipFile))); err == nil {
+		if tip, err := recording.DecodeTip(recording.ReadChecked(filepath.Join(folder, tipFile))); err == nil {
 			r.channel(tip.Ref.Channel).setTip(tip, time.Time{})
 		}
-		r.noteEncodedWithdrawals(readChecked(filepath.Join(folder, withdrawalsFile)))
+		r.noteEncodedWithdrawals(recording.ReadChecked(filepath.Join(folder, withdrawalsFile)))
 	}
 }
 
 func (f indexFolder) page(head *recording.Head, index int) ([]recording.Entry, error) {
-	return head.DecodePage(index, readChecked(f.path(head.Ref.Channel, pageFile(index))))
+	return head.DecodePage(index, recording.ReadChecked(f.path(head.Ref.Channel, pageFile(index))))
 }
 
-// saveIndex brings a channel's folder from the tip that it has up to a later one.
+// saveIndex writes a tip to its channel's folder, with the pages that have filled since the tip that was saved before.
 func (r *Recorder) saveIndex(ctx context.Context, saved, tip recording.Tip) error {
-	channel, from := tip.Ref.Channel, 0
-	if _, err := os.Stat(r.index.path(channel, tipFile)); err == nil && saved.Head != nil && saved.Ref == tip.Ref {
-		if from = saved.FullPages(); saved.Pack == tip.Pack {
+	channel := tip.Ref.Channel
+	sameRecording := saved.Head != nil && saved.Ref == tip.Ref
+	firstNewPage := 0
+	if sameRecording && r.index.hasTip(channel) { // The folder may have been lost since.
+		if saved.Pack == tip.Pack {
 			return nil
 		}
+		firstNewPage = saved.FullPages()
 	}
-	if err := r.index.write(channel, tipFile, tip.Encode()); err != nil || tip.Closed() {
+	if err := r.index.write(channel, tipFile, tip.Encode()); err != nil {
 		return err
 	}
-	for index := from; index < tip.FullPages(); index++ {
-		if _, err := r.index.page(tip.Head, index); err == nil {
-			continue
-		}
-		entries, err := r.findPage(ctx, tip.Head, index)
-		if err != nil {
-			return err
-		}
-		if err := r.index.write(channel, pageFile(index), recording.EncodePage(entries)); err != nil {
+	if tip.Closed() {
+		return nil // Only a live recording is served without the store.
+	}
+	for index := firstNewPage; index < tip.FullPages(); index++ {
+		if err := r.savePage(ctx, tip.Head, index); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// savePage writes a full page to the folder, unless a good copy is there.
+func (r *Recorder) savePage(ctx context.Context, head *recording.Head, index int) error {
+	if _, err := r.index.page(head, index); err == nil {
+		return nil
+	}
+	entries, err := r.findPage(ctx, head, index)
+	if err != nil {
+		return err
+	}
+	return r.index.write(head.Ref.Channel, pageFile(index), recording.EncodePage(entries))
 }

@@ -55,7 +55,7 @@ func (r *Recorder) GetTip(_ context.Context, request *pb.GetTipRequest) (*pb.Cop
 func (r *Recorder) GetPage(_ context.Context, request *pb.GetPageRequest) (*pb.Copy, error) {
 	reply := new(pb.Copy)
 	if tip := r.knownTip(recording.ChannelFromProto(request.Channel)); tip.Head != nil {
-		reply.Data = readChecked(r.index.path(tip.Ref.Channel, pageFile(int(request.Index))))
+		reply.Data = recording.ReadChecked(r.index.path(tip.Ref.Channel, pageFile(int(request.Index))))
 	}
 	return reply, nil
 }
