@@ -109,6 +109,9 @@ func open(ctx context.Context, config Config) (*process, error) {
 		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
 		Ledger: p.ledger.Library(), Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
+	if err == nil {
+		err = p.Library.CacheTextsIn(filepath.Join(config.Dir, "playlist-cache"))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("recorder.dir: %w", err)
 	}

@@ -48,7 +48,7 @@ func BenchmarkLongRecording(b *testing.B) {
 				var opening, seeking, reloading time.Duration
 				before := liveHeap()
 				for b.Loop() {
-					g, began := startGateway(b, recorderOf(store, distant{store, roundTrip})), time.Now()
+					g, began := startGateway(b, recorderOf(b, store, distant{store, roundTrip})), time.Now()
 					for _, file := range []string{"index.m3u8", "720p.m3u8", recordingtest.SegmentFile("720p", 0)} {
 						g.text(200, id+"/"+file)
 					}

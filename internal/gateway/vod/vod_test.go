@@ -40,8 +40,10 @@ func (*fakeRegistry) Channel(string) *registry.Channel {
 	return &registry.Channel{Account: news.Account, CreationID: news.CreationID, Settings: &pb.ChannelSettings{Recording: &pb.RecordingSettings{Automatic: new(true), SinceUnixMs: 1}}}
 }
 
-func recorderOf(store *recording.Store, reader recording.Reader) http.Handler {
-	return recordingtest.Handler(recordingtest.NewLibrary(store, reader, nil), proof.RoleGateway)
+func recorderOf(t testing.TB, store *recording.Store, reader recording.Reader) http.Handler {
+	l := recordingtest.NewLibrary(store, reader, nil)
+	require.NoError(t, l.CacheTextsIn(t.TempDir()))
+	return recordingtest.Handler(l, proof.RoleGateway)
 }
 
 type gateway struct {
@@ -50,15 +52,19 @@ type gateway struct {
 	registry *fakeRegistry
 }
 
+func routerOf(route *Route) *viewers.Router {
+	return &viewers.Router{
+		Routes:    map[string]viewers.Route{"vod": route},
+		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
+		Turn:      func(*http.Request, string, int) error { return nil },
+	}
+}
+
 func startGateway(t testing.TB, recorders ...http.Handler) gateway {
 	g := gateway{TB: t, registry: new(fakeRegistry)}
 	client := recordingtest.Serve(t, recorders...)
 	route := New(g.registry, client, client, budget.New(64<<20))
-	server := httptest.NewServer(&viewers.Router{
-		Routes:    map[string]viewers.Route{"vod": route},
-		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
-		Turn:      func(*http.Request, string, int) error { return nil },
-	})
+	server := httptest.NewServer(routerOf(route))
 	t.Cleanup(server.Close)
 	g.url = server.URL + "/vod/"
 	return g
@@ -83,7 +89,7 @@ func (g gateway) text(status int, path string) string {
 
 func TestAPlaylistIsAnEventUntilItsRecordingIsReady(t *testing.T) {
 	store := recordingtest.NewStore(t)
-	g := startGateway(t, recorderOf(store, store))
+	g := startGateway(t, recorderOf(t, store, store))
 	g.text(404, "news/current.json")
 	w := recordingtest.Begin(t, store, news, 1).Write("ss")
 	id := w.Manifest.ID
@@ -109,7 +115,7 @@ func TestAPlaylistIsAnEventUntilItsRecordingIsReady(t *testing.T) {
 
 func TestAPrivateRecordingNeedsATokenWhateverItsChannelIsNow(t *testing.T) {
 	store := recordingtest.NewStore(t)
-	g, w := startGateway(t, recorderOf(store, store)), recordingtest.Begin(t, store, news, 1)
+	g, w := startGateway(t, recorderOf(t, store, store)), recordingtest.Begin(t, store, news, 1)
 	w.Private = true
 	w.Write("s")
 	g.text(403, "news/current.json")
@@ -149,8 +155,8 @@ var troubles = map[string]http.HandlerFunc{
 func TestAnotherRecorderAnswersForOneThatFails(t *testing.T) {
 	store := recordingtest.NewStore(t)
 	id := recordingtest.Begin(t, store, news, 1).Write("ss.").Manifest.ID
-	owner := &failing{Handler: recorderOf(store, store)}
-	g := startGateway(t, owner, recorderOf(store, store))
+	owner := &failing{Handler: recorderOf(t, store, store)}
+	g := startGateway(t, owner, recorderOf(t, store, store))
 	for name, trouble := range troubles {
 		owner.trouble.Store(&trouble)
 		require.Equal(t, "720p of entry 1", g.text(200, id+"/"+recordingtest.SegmentFile("720p", 1)), name)
@@ -180,7 +186,7 @@ func TestViewersWaitForARecorderThatIsBehindTheOneThatDied(t *testing.T) {
 	id, newest := w.Write("s").Manifest.ID, recordingtest.SegmentFile("720p", 2)
 	for file, want := range map[string]string{"720p.m3u8": newest, newest: "720p of entry 2"} {
 		for _, next := range []string{"the same gateway", "another gateway"} {
-			owner, backup := &failing{Handler: recorderOf(store, store)}, recorderOf(store, &lagging{Owner: recordingtest.Owner{Reader: store}, old: stored})
+			owner, backup := &failing{Handler: recorderOf(t, store, store)}, recorderOf(t, store, &lagging{Owner: recordingtest.Owner{Reader: store}, old: stored})
 			g := startGateway(t, owner, backup)
 			require.Contains(t, g.text(200, id+"/720p.m3u8"), newest)
 			if owner.trouble.Store(new(troubles["dead"])); next == "another gateway" {

@@ -10,8 +10,8 @@ import (
 	"sync"
 )
 
-// A piece is part of a playlist, compressed by itself. Pieces join into one gzip file, so a long playlist is kept in a quarter
-// of the memory, and is not compressed again for each viewer.
+// A piece is part of a playlist, compressed by itself. Pieces join into one gzip file, so a long playlist
+// is not compressed again for each viewer.
 type piece struct {
 	deflated []byte
 	// size and crc are those of the text.

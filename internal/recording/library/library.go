@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// The caches take about 70 MB when full, however long the recordings are.
-	cachedHeads, cachedPages, cachedPageTexts = 1024, 256, 4096
+	// The caches take about 60 MB when full, however long the recordings are.
+	cachedHeads, cachedPages = 1024, 256
 	// readsAtOnce bounds one request's reads of the store.
 	readsAtOnce = 32
 )
@@ -64,9 +64,9 @@ type Library struct {
 	recorder *identity.Identity
 	clipping *semaphore.Weighted
 
-	heads     *lru.Cache[recording.Ref, cachedHead]
-	pages     *lru.Cache[pageKey, []recording.Entry]
-	pageTexts *lru.Cache[pageTextKey, piece]
+	heads *lru.Cache[recording.Ref, cachedHead]
+	pages *lru.Cache[pageKey, []recording.Entry]
+	texts textCache
 	// meters has a *storageMeter for each account that was asked about.
 	meters sync.Map
 }
@@ -86,7 +86,6 @@ func New(store *recording.Store, reader Recorder, ledger Ledger, network proof.K
 	l := &Library{store: store, reader: reader, ledger: ledger, network: network, recorder: recorder, clipping: semaphore.NewWeighted(clipsAtOnce)}
 	l.heads, _ = lru.New[recording.Ref, cachedHead](cachedHeads) // Only a size of 0 is refused.
 	l.pages, _ = lru.New[pageKey, []recording.Entry](cachedPages)
-	l.pageTexts, _ = lru.New[pageTextKey, piece](cachedPageTexts)
 	return l
 }
 

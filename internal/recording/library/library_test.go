@@ -56,6 +56,7 @@ type world struct {
 func newWorld(t *testing.T) world {
 	w := world{T: t, store: recordingtest.NewStore(t), ledger: &ledger{states: map[recording.Channel]pb.GetRetentionResponse_State{news: pb.GetRetentionResponse_STATE_CURRENT}}}
 	w.library = recordingtest.NewLibrary(w.store, w.store, w.ledger)
+	require.NoError(t, w.library.CacheTextsIn(t.TempDir()))
 	w.admin = recordingtest.Serve(t, recordingtest.Handler(w.library, proof.RoleAdmin))
 	return w
 }

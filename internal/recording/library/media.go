@@ -93,7 +93,7 @@ func (l *Library) findPlayable(ctx context.Context, head *recording.Head, from, 
 }
 
 func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTextKey, choices []string) (piece, error) {
-	if text, ok := l.pageTexts.Get(key); ok {
+	if text, ok := l.texts.get(key); ok {
 		return text, nil
 	}
 	entries, err := l.readPage(ctx, head, key.first/proof.PageEntries)
@@ -103,7 +103,7 @@ func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTe
 	entries = head.WithoutWithdrawn(key.first/proof.PageEntries, entries)
 	text := newPiece(renderEntries(entries[key.first%proof.PageEntries:key.last%proof.PageEntries+1], key.first, choices, key.forChromium))
 	if final := len(entries) == proof.PageEntries || head.Manifest.Ready; final {
-		l.pageTexts.Add(key, text)
+		l.texts.add(key, text)
 	}
 	return text, nil
 }
