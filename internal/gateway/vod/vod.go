@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"path"
 	"regexp"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -23,7 +25,7 @@ import (
 const (
 	// currentFile, under a channel's name, gives the ID of its live recording.
 	currentFile = "current.json"
-	// answerLimit is how long a viewer waits for a recorder, or for the ledger. Players take an error much worse than a wait.
+	// answerLimit is how long one try waits for a recorder, or for the ledger.
 	answerLimit = 6 * time.Second
 	// A fetch from a recorder costs CPU too, so a segment takes its turn before its size is known.
 	usualSegmentBytes = 1 << 20
@@ -55,12 +57,17 @@ type Library interface {
 
 // A Route implements viewers.Route.
 type Route struct {
+	// Hold must be set before the route is used.
+	Hold HoldPolicy
+
 	registry   Registry
 	library    Library
 	downloads  downloads
 	thumbnails Thumbnails
 	turns      *channelTurns
 	warn       rate.Sometimes
+	held       atomic.Int64
+	probes     singleflight.Group
 }
 
 // New returns a route whose downloads count against the budget.
@@ -85,6 +92,14 @@ func (route *Route) Subject(ctx context.Context, name string) (viewers.Subject, 
 
 // Serve implements viewers.Route.
 func (route *Route) Serve(r *viewers.Request) error {
+	err := route.serve(r)
+	if isOutage(err) && wantsHold(r) {
+		err = route.serveAfterOutage(r, err)
+	}
+	return route.explain(r, err)
+}
+
+func (route *Route) serve(r *viewers.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), answerLimit)
 	defer cancel()
 	channel, err := recordedChannel(ctx, route.registry, r.Subject.Channel)
@@ -101,7 +116,7 @@ func (route *Route) Serve(r *viewers.Request) error {
 	default:
 		err = errNotFound
 	}
-	return route.explain(r, err)
+	return err
 }
 
 func (route *Route) explain(r *viewers.Request, err error) error {

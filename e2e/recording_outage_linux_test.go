@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/clip"
+)
+
+func TestFFmpegPlaysALiveRecordingThroughOutagesOfTheRecordersAndTheLedger(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Gateways: 3, Recorders: 2})
+	c := n.createChannel("news", "--recording", "automatic", "--ladder", "240p:240:400")
+	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", clipFile(t, 150), "-c", "copy", "-f", "flv", c.RTMPURL))
+	r := n.awaitNewestRecording(c.Name, func(r manage.Recording) bool { return r.Segments >= 3 })
+	cache := startCache(t, cacheAddress(), n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
+	path := "/vod/" + r.ID + "/240p.m3u8"
+	viewers := []*ffmpegViewer{watchWithFFmpeg(t, n.Gateways[0].URL()+path), watchWithFFmpeg(t, cache.url+path)}
+
+	const outage = 14 * time.Second
+	for _, nodes := range [][]*cluster.Node{n.Recorders, n.Ledgers[:2]} {
+		for _, node := range nodes {
+			node.Pause()
+		}
+		time.Sleep(outage)
+		for _, node := range nodes {
+			node.Resume()
+		}
+		caughtUp := int(r.Segments) + int(outage.Milliseconds()/clip.SegmentMs) + 3
+		r = n.awaitNewestRecording(c.Name, func(r manage.Recording) bool { return int(r.Segments) >= caughtUp })
+	}
+	n.tombola("channel", "set", c.Name, "--recording", "off").ok()
+	for _, viewer := range viewers {
+		viewer.awaitEnd(t)
+		require.Equal(t, pictureSums(t, n.Gateways[0].URL()+path), viewer.pictures, "%s", &viewer.log)
+	}
+	require.NotContains(t, cache.logs(), "temporarily disabled", "live video would lose those gateways too")
+}
