@@ -28,10 +28,11 @@ func (g *gateway) routeEncoders() {
 	g.gateways.SetGateways(targets)
 }
 
-// sendAway drops the senders that would do better to connect elsewhere. An encoder's channel moves by itself, if any other gateway is in reach.
-func (g *gateway) sendAway() {
-	g.intake.SendAway(g.Peers.SentAway)
-	g.encoders.SendAway(g.Peers.Stranded)
+// dropPinnedSenders is called while this gateway is unfit for some channels. It drops those of their senders that can move only by
+// dialling again: uploaders, and the encoders at its own ports if it reaches no gateway to pass their streams to.
+func (g *gateway) dropPinnedSenders() {
+	g.intake.StopBroadcasts(g.Peers.WhyUnfit)
+	g.encoders.StopBroadcasts(g.Peers.WhyStranded)
 }
 
 // withIngestLink adds to the link port's handler the requests of ingest processes.

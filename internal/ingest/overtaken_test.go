@@ -147,7 +147,7 @@ func TestAnUploadIsAnsweredAsSoonAsItsGatewaySendsEncodersAway(t *testing.T) {
 		u.server.Pipeline = cutOff{member{u.group, 1}}
 		const after = 3 * time.Second
 		time.AfterFunc(after, func() {
-			u.server.SendAway(func(string) error { return fmt.Errorf("%w; %w", ingest.ErrUnavailable, ingest.ErrSentAway) })
+			u.server.StopBroadcasts(func(string) error { return fmt.Errorf("%w; %w", ingest.ErrUnavailable, ingest.ErrSentAway) })
 		})
 		sent := time.Now()
 		w := u.put(0, piece(0, 2000))

@@ -24,6 +24,8 @@ var (
 	ErrNoWorkers    = errors.New("the gateway has no workers")
 	// ErrUnavailable says that another gateway may do better.
 	ErrUnavailable = errors.New("the gateway is unavailable")
+	// ErrSentAway is added to a refusal that waiting will not cure soon. It stops the broadcast, so that its sender dials another gateway.
+	ErrSentAway = errors.New("connect to another gateway")
 )
 
 // The values of Request.Protocol.

@@ -49,6 +49,17 @@ func NewServerWithin(p Pipeline, memory *budget.Budget) *Server {
 	return s
 }
 
+// StopBroadcasts stops each broadcast for whose channel cause returns an error. Its playlist stays open.
+func (s *Server) StopBroadcasts(cause func(channel string) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for channel, b := range s.onAir {
+		if err := cause(channel); err != nil {
+			b.stop(err)
+		}
+	}
+}
+
 // UntilStopped returns a context that ends with ctx, for a cause that an encoder can be told.
 func UntilStopped(ctx context.Context) (_ context.Context, cancel func()) {
 	inner, stop := context.WithCancelCause(context.WithoutCancel(ctx))

@@ -71,9 +71,9 @@ type Watch struct {
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
 	// troubled is when this gateway last saw trouble in the network, as time since startedAt.
-	troubled atomic.Int64
-	failover atomic.Pointer[failover]
-	backlogs []backlog
+	troubled  atomic.Int64
+	standings atomic.Pointer[standings]
+	backlogs  []backlog
 	// linked says that a playlist group has been reached since the start.
 	linked atomic.Bool
 	// settled has a channel for each playlist group, on which reads wait out an outage.
@@ -87,7 +87,7 @@ type Watch struct {
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
 	w := &Watch{Config: config, startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
-	w.failover.Store(new(make(failover, len(w.backlogs))))
+	w.standings.Store(new(make(standings, len(w.backlogs))))
 	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))
 	for group := range w.settled {
 		w.settled[group].Store(new(make(chan struct{})))
@@ -95,13 +95,13 @@ func New(config Config) *Watch {
 	return w
 }
 
-// Run is the one poller of other gateways. It calls sendAway for as long as some encoders should leave.
-func (w *Watch) Run(ctx context.Context, sendAway func()) {
+// Run is the one poller of other gateways. It calls whileUnfit for as long as this gateway is unfit for some channels.
+func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 	client := vitals.NewClient(w.Network, w.Identity)
 	defer client.Close()
 	last, hadLedger, hadWorkers := w.Awake(), time.Now(), false
 	pace.Repeat(ctx, askEvery, func() {
-		f, own, others := slices.Clone(*w.failover.Load()), w.Readiness(), w.others()
+		all, own, others := slices.Clone(*w.standings.Load()), w.Readiness(), w.others()
 		defer w.wakeReaders(&own)
 		if own.Copy {
 			w.copyHeard.Store(int64(w.Awake()))
@@ -115,7 +115,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func()) {
 		own.Workers = own.Workers || !hadWorkers
 
 		asked := 1
-		if f.undecided(&own) || w.Draining() {
+		if all.undecided(&own) || w.Draining() {
 			asked = askedPeers
 		}
 		answers := w.ask(ctx, client, &own, others, asked)
@@ -129,12 +129,12 @@ func (w *Watch) Run(ctx context.Context, sendAway func()) {
 			return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
 		})
 		now := w.Awake()
-		f.compare(now-last, &own, len(others), split, answers)
+		all.compare(now-last, &own, len(others), split, answers)
 		last = now
-		w.failover.Store(&f)
-		w.passingOn.Store(!own.Workers && slices.ContainsFunc(f, func(s standing) bool { return s.behind >= passOnAfter }))
-		if slices.ContainsFunc(f, func(s standing) bool { return s.cause != "" }) {
-			sendAway()
+		w.standings.Store(&all)
+		w.passingOn.Store(!own.Workers && slices.ContainsFunc(all, func(s standing) bool { return s.behind >= passOnAfter }))
+		if slices.ContainsFunc(all, func(s standing) bool { return s.cause != "" }) {
+			whileUnfit()
 		}
 	})
 }

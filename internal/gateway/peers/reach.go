@@ -16,7 +16,7 @@ import (
 type lag time.Duration
 
 // cutOff reports whether the trouble is this gateway's own.
-func (l lag) cutOff() bool { return time.Duration(l) >= sendAwayAfter }
+func (l lag) cutOff() bool { return time.Duration(l) >= unfitAfter }
 
 // after returns the lag a stretch of time later. A gateway that is cut off stays so until it reaches the group.
 func (l lag) after(elapsed time.Duration, reached, othersReach bool) lag {
@@ -48,11 +48,11 @@ func (w *Watch) Health() error {
 		}
 		w.linked.Store(true)
 	}
-	return w.failover.Load().health()
+	return w.standings.Load().health()
 }
 
-func (f failover) health() error {
-	for _, s := range f {
+func (all standings) health() error {
+	for _, s := range all {
 		switch {
 		case s.cause != "" && s.cause != vitals.NoWorkers:
 			return fmt.Errorf("sending encoders to other gateways: %s", s.cause)
@@ -84,7 +84,7 @@ func (w *Watch) AwaitGroup(ctx context.Context, channel string) bool {
 
 // wakeReaders ends the waits in AwaitGroup, but for those of groups that no gateway reaches.
 func (w *Watch) wakeReaders(own *vitals.Readiness) {
-	for group, s := range *w.failover.Load() {
+	for group, s := range *w.standings.Load() {
 		if own.Reaches(group) || s.groupLag.cutOff() || w.Draining() {
 			close(*w.settled[group].Swap(new(make(chan struct{}))))
 		}

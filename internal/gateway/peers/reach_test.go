@@ -31,26 +31,26 @@ func TestAGatewayFailsItsBalancerAndItsViewersOnlyIfAnotherCanDoBetter(t *testin
 		"the money group is down for all":     {9, []stretch{{long, &noMoney, &noMoney}}, true, true},
 		"the only gateway":                    {0, []stretch{{long, &noLedger, nil}}, true, true},
 		"last to return from an outage":       {1, []stretch{{long, &noLedger, &noLedger}, {5 * time.Second, &noLedger, &ready}}, true, true},
-		"never returning from an outage":      {1, []stretch{{long, &noLedger, &noLedger}, {recoveryGrace + sendAwayAfter, &noLedger, &ready}}, false, false},
-		"cut from the ledger":                 {1, []stretch{{sendAwayAfter, &noLedger, &ready}}, false, false},
-		"cut from the money group":            {1, []stretch{{sendAwayAfter, &noMoney, &ready}}, false, true},
-		"cut from everything":                 {1, []stretch{{sendAwayAfter, &nothing, nil}}, false, false},
-		"cut off while nobody has workers":    {1, []stretch{{long, &noWorkers, &noWorkers}, {sendAwayAfter, &noLedger, &noWorkers}}, false, false},
-		"cut off while money is down for all": {1, []stretch{{long, &noMoney, &noMoney}, {sendAwayAfter, &noLedger, &noMoney}}, false, false},
-		"cut off, and a peer is slow":         {1, []stretch{{sendAwayAfter, &noLedger, &noWorkers}, {long, &noLedger, nil}}, false, false},
+		"never returning from an outage":      {1, []stretch{{long, &noLedger, &noLedger}, {recoveryGrace + unfitAfter, &noLedger, &ready}}, false, false},
+		"cut from the ledger":                 {1, []stretch{{unfitAfter, &noLedger, &ready}}, false, false},
+		"cut from the money group":            {1, []stretch{{unfitAfter, &noMoney, &ready}}, false, true},
+		"cut from everything":                 {1, []stretch{{unfitAfter, &nothing, nil}}, false, false},
+		"cut off while nobody has workers":    {1, []stretch{{long, &noWorkers, &noWorkers}, {unfitAfter, &noLedger, &noWorkers}}, false, false},
+		"cut off while money is down for all": {1, []stretch{{long, &noMoney, &noMoney}, {unfitAfter, &noLedger, &noMoney}}, false, false},
+		"cut off, and a peer is slow":         {1, []stretch{{unfitAfter, &noLedger, &noWorkers}, {long, &noLedger, nil}}, false, false},
 		"healed":                              {1, []stretch{{long, &noLedger, &ready}, {askEvery, &ready, nil}}, true, true},
 	} {
-		f := make(failover, 1)
+		all := make(standings, 1)
 		for _, s := range c.history {
 			var answers []*vitals.Readiness
 			if s.peer != nil {
 				answers = append(answers, s.peer)
 			}
 			for range s.lasts / askEvery {
-				f.compare(askEvery, s.own, c.others, false, answers)
+				all.compare(askEvery, s.own, c.others, false, answers)
 			}
 		}
-		require.Equal(t, c.ready, f.health() == nil, name)
-		require.Equal(t, c.holdsReads, !f[0].groupLag.cutOff(), name)
+		require.Equal(t, c.ready, all.health() == nil, name)
+		require.Equal(t, c.holdsReads, !all[0].groupLag.cutOff(), name)
 	}
 }

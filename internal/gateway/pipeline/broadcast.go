@@ -49,7 +49,7 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
 	// All but uploaders choose their gateways by themselves.
-	if err := p.Peers.SentAway(name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
+	if err := p.Peers.WhyUnfit(name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
 		return "", err
 	}
 	if !opens() || p.Registry.Suspended(name) {
@@ -145,7 +145,7 @@ func (p *Pipeline) admit(ctx context.Context, s ingest.Start) error {
 	if p.Peers.Draining() {
 		return errDraining
 	}
-	if err := p.Peers.SentAway(s.Channel); err != nil && s.Delegated {
+	if err := p.Peers.WhyUnfit(s.Channel); err != nil && s.Delegated {
 		return err
 	}
 	if err := p.refuseStart(s.Channel, p.check(s.Channel)); err != nil {

@@ -32,7 +32,7 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		p.Admission.End(channel)
 	}
 	if len(causes) > 0 {
-		intake.SendAway(func(channel string) error { return causes[channel] })
+		intake.StopBroadcasts(func(channel string) error { return causes[channel] })
 		// Their segments that have ended would be retried, hedged and checked until their deadlines.
 		time.AfterFunc(orderTime, func() { p.Playlists.Recheck(func(channel string) bool { return causes[channel] != nil }) })
 	}

@@ -117,7 +117,7 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 // letGo says why a caller should wait no longer. One that is not pinned can try another gateway at no loss.
 func (p *Pipeline) letGo(in *ingest.Segment) error {
 	if in.Pinned {
-		return p.Peers.SentAway(in.Header.Channel)
+		return p.Peers.WhyUnfit(in.Header.Channel)
 	}
 	return p.Peers.CannotList(in.Header.Channel)
 }

@@ -118,7 +118,7 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 			lost = nil
 			p.Fleet.Abandon(&t.Segment)
 		case <-check.C:
-			if channel := t.Header.Channel; p.Peers.SentAway(channel) != nil && p.Peers.CannotList(channel) != nil {
+			if channel := t.Header.Channel; p.Peers.WhyUnfit(channel) != nil && p.Peers.CannotList(channel) != nil {
 				abandoned = true
 				t.bought.Store(false)
 				p.Fleet.Abandon(&t.Segment)

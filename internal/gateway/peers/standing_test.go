@@ -28,11 +28,11 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 		history []stretch
 		away    []bool
 	}{
-		"cut from the ledger":             {1, []stretch{{sendAwayAfter, &noLedger, &ready}}, []bool{true, true}},
-		"cut from one group":              {1, []stretch{{sendAwayAfter, &oneGroup, &ready}}, []bool{false, true}},
-		"its workers are gone":            {1, []stretch{{sendAwayAfter, &noWorkers, &ready}}, []bool{true, true}},
-		"cut from all its peers":          {2, []stretch{{sendAwayAfter, &noPeer, nil}}, []bool{true, true}},
-		"cut from everything":             {1, []stretch{{sendAwayAfter, &nothing, nil}}, []bool{true, true}},
+		"cut from the ledger":             {1, []stretch{{unfitAfter, &noLedger, &ready}}, []bool{true, true}},
+		"cut from one group":              {1, []stretch{{unfitAfter, &oneGroup, &ready}}, []bool{false, true}},
+		"its workers are gone":            {1, []stretch{{unfitAfter, &noWorkers, &ready}}, []bool{true, true}},
+		"cut from all its peers":          {2, []stretch{{unfitAfter, &noPeer, nil}}, []bool{true, true}},
+		"cut from everything":             {1, []stretch{{unfitAfter, &nothing, nil}}, []bool{true, true}},
 		"its only peer is down":           {1, []stretch{{long, &noPeer, nil}}, []bool{false, false}},
 		"the only gateway":                {0, []stretch{{long, &noLedger, nil}}, []bool{false, false}},
 		"the whole ledger is down":        {9, []stretch{{long, &noLedger, &noLedger}}, []bool{false, false}},
@@ -40,20 +40,20 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 		"a peer lacks something else":     {1, []stretch{{long, &noLedger, &noWorkers}}, []bool{false, false}},
 		"brief trouble, again and again":  {1, []stretch{{1500 * time.Millisecond, &noLedger, &ready}, {askEvery, &ready, nil}, {1500 * time.Millisecond, &noLedger, &ready}}, []bool{false, false}},
 		"last to return from an outage":   {1, []stretch{{long, &noLedger, &noLedger}, {5 * time.Second, &noLedger, &ready}}, []bool{false, false}},
-		"never returning from an outage":  {1, []stretch{{long, &noLedger, &noLedger}, {recoveryGrace + sendAwayAfter, &noLedger, &ready}}, []bool{true, true}},
-		"no longer asking, and still cut": {1, []stretch{{sendAwayAfter, &noLedger, &ready}, {long, &noLedger, nil}}, []bool{true, true}},
+		"never returning from an outage":  {1, []stretch{{long, &noLedger, &noLedger}, {recoveryGrace + unfitAfter, &noLedger, &ready}}, []bool{true, true}},
+		"no longer asking, and still cut": {1, []stretch{{unfitAfter, &noLedger, &ready}, {long, &noLedger, nil}}, []bool{true, true}},
 		"healed":                          {1, []stretch{{long, &noLedger, &ready}, {askEvery, &ready, nil}}, []bool{false, false}},
 	} {
-		f := make(failover, 2)
+		all := make(standings, 2)
 		for _, s := range c.history {
 			var answers []*vitals.Readiness
 			if s.peer != nil {
 				answers = append(answers, s.peer)
 			}
 			for range s.lasts / askEvery {
-				f.compare(askEvery, s.own, c.others, false, answers)
+				all.compare(askEvery, s.own, c.others, false, answers)
 			}
 		}
-		require.Equal(t, c.away, []bool{f[0].cause != "", f[1].cause != ""}, name)
+		require.Equal(t, c.away, []bool{all[0].cause != "", all[1].cause != ""}, name)
 	}
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// sendAwayAfter is how long others must be able to serve while this gateway is not.
-	sendAwayAfter = 2 * time.Second
+	// unfitAfter is how long others must be able to serve while this gateway is not.
+	unfitAfter = 2 * time.Second
 	// A publisher loses nothing by moving, and its segment has little time. passOnAfter outlasts another gateway's roll call.
 	passOnAfter = time.Second
 	// Gateways come back from a shared outage at different times. The time that it lasted is added to the wait, up to this.
@@ -25,7 +25,7 @@ const (
 type standing struct {
 	// behind is how long others have been better off, less the time for which they were not.
 	behind time.Duration
-	// cause is the reason to send the group's encoders away, or "".
+	// cause is why this gateway is unfit, or "".
 	cause string
 	// stranded says that the gateways which are better off are out of its reach.
 	stranded bool
@@ -33,13 +33,13 @@ type standing struct {
 	groupLag, moneyLag lag
 }
 
-// A failover decides, for each playlist group, when its channels' encoders would do better at another gateway.
-// An encoder that is dropped may never return, so it is kept through trouble that every gateway has.
-type failover []standing
+// standings has one for each playlist group. This gateway is unfit for a group's channels once it has lacked, for a while,
+// something that another gateway has. Trouble that every gateway has makes none unfit.
+type standings []standing
 
-// undecided reports whether some group is in trouble, and its encoders are still here.
-func (f failover) undecided(own *vitals.Readiness) bool {
-	for group, s := range f {
+// undecided reports whether some group is in trouble, though this gateway is not yet unfit for it.
+func (all standings) undecided(own *vitals.Readiness) bool {
+	for group, s := range all {
 		if s.cause == "" && own.Lacks(group) != "" {
 			return true
 		}
@@ -49,12 +49,12 @@ func (f failover) undecided(own *vitals.Readiness) bool {
 
 // compare takes in a stretch of time, and the answers of some of the network's other gateways.
 // split says that some fell silent when the trouble began.
-func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others int, split bool, answers []*vitals.Readiness) {
+func (all standings) compare(elapsed time.Duration, own *vitals.Readiness, others int, split bool, answers []*vitals.Readiness) {
 	// With no peer to ask, it is likelier that this gateway is cut off than that all the others are. But if its
 	// only peer is silent while the ledger answers, that peer has nobody to take its copies either.
 	isolated := !own.Copy && (others > 1 || others == 1 && !own.Money)
-	for group := range f {
-		s, lack := &f[group], own.Lacks(group)
+	for group := range all {
+		s, lack := &all[group], own.Lacks(group)
 		s.compareReach(elapsed, group, own, split || isolated, answers)
 		betterInReach := slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" })
 		// In a split, those that still answer are on the same side of the cut.
@@ -67,7 +67,7 @@ func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others i
 		case s.cause == "":
 			s.behind = max(s.behind-elapsed, -recoveryGrace)
 		}
-		if lack == s.cause || s.behind < sendAwayAfter && s.cause == "" {
+		if lack == s.cause || s.behind < unfitAfter && s.cause == "" {
 			continue
 		} else if s.cause = lack; lack == "" {
 			slog.Info("taking encoders again", "group", group+1)
@@ -78,19 +78,19 @@ func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others i
 }
 
 func (w *Watch) standing(channel string) standing {
-	return (*w.failover.Load())[w.Playlists.Group(channel)]
+	return (*w.standings.Load())[w.Playlists.Group(channel)]
 }
 
-// Stranded is SentAway while this gateway cannot pass the channel on to another either.
-func (w *Watch) Stranded(channel string) error {
+// WhyStranded is WhyUnfit while this gateway cannot pass the channel on to another either.
+func (w *Watch) WhyStranded(channel string) error {
 	if !w.standing(channel).stranded {
 		return nil
 	}
-	return w.SentAway(channel)
+	return w.WhyUnfit(channel)
 }
 
-// SentAway returns what a channel's sender is told, while it should use another gateway.
-func (w *Watch) SentAway(channel string) error {
+// WhyUnfit returns what a channel's sender is told while it should use another gateway, and otherwise nil.
+func (w *Watch) WhyUnfit(channel string) error {
 	switch cause := w.standing(channel).cause; cause {
 	case "":
 		return nil
