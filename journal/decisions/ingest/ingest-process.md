@@ -60,6 +60,7 @@ So a channel takes 2.6 ms of its CPU a second, and 7.7 MB. A gateway's own port 
 ## Wrong guesses
 
 - I expected to delete the sending away of senders. Uploads are still cut in a gateway, and need it. So do the encoders of a gateway that is cut off from all the others. It no longer drops an encoder for any other cause.
+  The manual of 0855db6f tells both kinds of sender to expect `connect to another gateway`, so those two cases stay. The judgement behind them also gives `/readyz`, and tells an ingest process where not to start. It is now `peers/standing.go`, and is no shorter than it was.
 - A gateway used to make the gap itself when a stream broke off in mid-segment. Over a link it cannot tell that from a broken connection, so the client now says so. My first version forgot a key that is rotated in mid-segment, which an existing test caught.
 - An encoder whose first segment met an outage was dropped after 5 s. The audit's first run of P13 found that, when a bug had crashed every gateway. It is now kept, and starts with a later segment.
 - A successor listed its addresses before it had the ports. One that then failed left every new channel with a dead URL.

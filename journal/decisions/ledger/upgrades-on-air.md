@@ -33,6 +33,11 @@ A node with no version in common failed its handshake before either end knew the
 
 Both audits were clean.
 
+The lab's encoders redial and its players retry, and ffmpeg does neither. So `TestFFmpegStaysOnAirThroughAnUpgradeUnderLoad` adds eight real encoders and eight real viewers to `upgrade`, behind the manual's HAProxy.
+It replaces the three ingest processes at each of the three steps, gives each generation one RTMP and one SRT encoder, and compares every decoded picture with what was sent.
+The audit needs each source as the lab sent it, so it skips those eight channels and their account's books. The workers are the lab's, which pass real video through.
+At 15% of the load, on four busy cores, all 16,320 pictures came out and no encoder was dropped. The longest wait between two pictures was 3.9 s, where 2 is usual and over 4 counts as a stall.
+
 ## What went wrong
 
 At first any ledger node refused a gateway that was too old. If that was a follower, the leader never saw the gateway, and `status` went on showing the release that it ran before. Only the leader refuses now.

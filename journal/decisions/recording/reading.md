@@ -45,7 +45,20 @@ What grew was the playlist's text, which is kept so that a reload reads no pages
 | 24, the longest that a recorder makes | 3.81 and 2.12 MB | 27 and 18 ms |
 | 48 | 5.91 and 2.51 MB | 68 and 34 ms |
 
-It still grows by 9 bytes for each segment, within a cache of about 10 MB for all recordings. Keeping nothing would be flat, but each reload would then read every page again, as opening does. That took 130 to 180 ms for 12 hours. Our own player reads no playlist.
+That still grew by 9 bytes for each segment, within a cache of about 10 MB, which held only 48 playlists of 12 hours. Keeping nothing would be flat, but each reload would then read every page again, as opening does. That took 130 to 180 ms for 12 hours.
+So the pieces are now files in the recorder's folder. Each has a hash, and one that is lost or torn is made again. An index of them would grow in memory too, so the folder is simply emptied after 65,536 files, and at each start.
+These are one run before and three after, on a machine with a load of over 100, with the folder in memory. A real disk was not timed.
+
+| Hours | Memory kept before, MB | After | A reload before, ms | After |
+|---|---|---|---|---|
+| 1 | 1.48 | 1.47; 1.46; 1.46 | 0.8 | 2.5; 0.9; 1.2 |
+| 12 | 1.93 | 1.75; 1.75; 1.75 | 4.8 | 6.5; 6.9; 6.9 |
+| 24 | 2.22 | 1.80; 1.83; 1.83 | 22 | 12; 11; 13 |
+| 48 | 2.51, from the table above | 1.81; 1.80; 1.80 | 34, likewise | 49; 44; 45 |
+
+Nearly all that is left is nine decoded pages: the eight on which `index.m3u8` is measured, and the one sought. A recording of an hour has only seven. The head still has a hash and a location for each page of 256 segments, which is too little to show here.
+An answer is built whole, so while it is sent it takes memory in proportion to the playlist. Our own player reads no playlist.
+
 A segment's name has 4 bytes of its hash, and that playlist is 179 KB in gzip. Names without a hash would be smaller, but a restore can give an unstored number to other bytes.
 A stock player at the live edge of a long recording still fetches the whole playlist at each reload. Delta playlists would mend that, but they are asked for by a query, which caches drop.
 
