@@ -19,10 +19,10 @@ type channel struct {
 	// reads are in the order in which they were sent, once all are loaded.
 	reads           []read
 	discontinuities map[proof.Position]uint64
-	// gone has the requests for what had been withdrawn, and failures the others that got nothing.
-	gone, failures []failure
-	// goneSegments has those of gone that were for a whole segment.
+	// goneSegments and goneParts have the requests for what had been withdrawn, and failures the others that got nothing.
 	goneSegments []*record.Fetch
+	goneParts    []*record.PartFetch
+	failures     []failure
 	// offered has every segment, even one that got no position.
 	offered  []*record.Segment
 	proofs   []*record.Proof
@@ -186,7 +186,7 @@ func (c *channel) check() error {
 	c.checkDeadlines(slots)
 	c.checkProofs()
 	c.checkFailures()
-	c.checkGone()
+	c.checkGoneParts()
 	c.checkGoneSegments()
 	c.checkPartReads()
 	c.checkPartFailures()

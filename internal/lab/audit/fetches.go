@@ -35,7 +35,6 @@ type failure struct {
 func (c *channel) noteFetch(e *record.Fetch) {
 	if e.Status == http.StatusGone {
 		c.goneSegments = append(c.goneSegments, e)
-		c.gone = append(c.gone, failure{e.Request, wish{e.Position, e.Rendition, false}})
 		return
 	}
 	if c.breaks(fetchable, e.Status != http.StatusOK) {

@@ -16,7 +16,7 @@ const withdrawWithin = 2 * time.Second
 func (c *channel) notePartFetch(e *record.PartFetch) {
 	if e.Status != http.StatusOK {
 		if e.Status == http.StatusGone {
-			c.gone = append(c.gone, failure{e.Request, wish{e.Position, e.Rendition, false}})
+			c.goneParts = append(c.goneParts, e)
 		} else if e.Listed {
 			c.partFailures = append(c.partFailures, e)
 		}
@@ -73,26 +73,54 @@ func (c *channel) partListAfter(t record.Time) *read {
 	return &read{Request: c.partReads[i].Request, first: c.partReads[i].first}
 }
 
-// checkGone judges the answers of 410. Only a job that was made in parts can be withdrawn, and only if a worker spoiled it.
-func (c *channel) checkGone() {
-	for _, f := range c.gone {
-		spoiled := slices.ContainsFunc(c.slot(f.position).attempts, func(r *attempt) bool {
-			return r.Rendition == c.jobOf(f.Rendition) && slices.ContainsFunc(r.parts, func(p *record.PartReceipt) bool { return p.Spoiled })
+// checkGoneParts requires that a part which is answered with 410 is wrong, follows a wrong one, or belongs to a wrong output that is listed.
+// Another worker's cheating is no cause.
+func (c *channel) checkGoneParts() {
+	for _, e := range c.goneParts {
+		s := c.slot(e.Position)
+		spoiled := slices.ContainsFunc(c.makersOfShownParts(s, e.Rendition), func(r *attempt) bool {
+			wrongWhole := !s.hasPartGap(e.Rendition) && r.delivered() && r.reply.Quality != record.Right
+			return wrongWhole || s.hasWrongPart(r, int(e.Index))
 		})
 		if c.breaks(fetchable, !spoiled) {
-			c.report(fetchable, "%s was withdrawn in %s, though no worker had signed a wrong part of it", c.job(f.position, f.Rendition), c.describe(f.Request))
+			c.report(fetchable, "%s was withdrawn in %s, though it is of no wrong output", c.part(e.PartName, e.Rendition), c.describe(e.Request))
 		}
 	}
 }
 
-// checkGoneSegments requires that a whole output which is answered with 410 is itself wrong. Another worker's cheating is no cause.
+// makersOfShownParts returns the attempts in parts that fit all that viewers saw of a rendition.
+func (c *channel) makersOfShownParts(s *slot, rendition uint8) (makers []*attempt) {
+	for _, r := range s.attempts {
+		otherOutput := s.partsMakeUpListed(rendition) && !r.gave(s.shown[rendition].Hash)
+		if r.Rendition == c.jobOf(rendition) && len(r.parts) > 0 && s.signedFetchedParts(r, rendition) && !otherOutput {
+			makers = append(makers, r)
+		}
+	}
+	return makers
+}
+
+// hasWrongPart looks at an attempt's parts up to an index. A cheat's part is right if an honest worker signed the same.
+func (s *slot) hasWrongPart(r *attempt, last int) bool {
+	for index, part := range r.parts[:min(last+1, len(r.parts))] {
+		honestlySigned := slices.ContainsFunc(s.attempts, func(other *attempt) bool {
+			return index < len(other.parts) && !other.parts[index].Spoiled && other.parts[index].Output == part.Output
+		})
+		if !honestlySigned {
+			return true
+		}
+	}
+	return false
+}
+
+// checkGoneSegments requires that a whole output which is answered with 410 is itself wrong, and that its job was made in parts.
 func (c *channel) checkGoneSegments() {
 	for _, e := range c.goneSegments {
 		s := c.slot(e.Position)
 		seen := s.shown[e.Rendition]
 		right := seen != nil && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality == record.Right })
-		if right && c.breaks(fetchable, true) {
-			c.report(fetchable, "%s, a right output, which was withdrawn in %s", c.describeEntry(seen), c.describe(e.Request))
+		spoiled := slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.Rendition == c.jobOf(e.Rendition) && s.hasWrongPart(r, proof.MaxParts) })
+		if c.breaks(fetchable, right || !spoiled) {
+			c.report(fetchable, "%s was withdrawn in %s, though it is not a wrong output that was made in parts", c.job(e.Position, e.Rendition), c.describe(e.Request))
 		}
 	}
 }

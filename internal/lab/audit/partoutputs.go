@@ -107,17 +107,8 @@ func (c *channel) comparedFirst(rival *attempt, makers []*attempt) bool {
 // checkPrefix requires that one attempt signed all of a rendition's parts that were fetched. Unless gaps follow them,
 // they must be the parts of the rendition that is listed.
 func (c *channel) checkPrefix(s *slot, rendition uint8) {
-	shown := &s.parts[rendition]
-	fetched := func(seen *partSighting) bool { return seen != nil && seen.Hash != proof.Hash{} }
-	signedAll := func(r *attempt) bool {
-		for index, seen := range shown.parts {
-			if fetched(seen) && (index >= len(r.parts) || r.parts[index].Output != seen.Hash) {
-				return false
-			}
-		}
-		return true
-	}
-	if !slices.ContainsFunc(shown.parts[:], fetched) {
+	signedAll := func(r *attempt) bool { return s.signedFetchedParts(r, rendition) }
+	if !slices.ContainsFunc(s.parts[rendition].parts[:], (*partSighting).wasFetched) {
 		return
 	}
 	if c.breaks(partsArePrefix, !slices.ContainsFunc(s.attempts, signedAll)) {
@@ -125,12 +116,36 @@ func (c *channel) checkPrefix(s *slot, rendition uint8) {
 		return
 	}
 	whole := s.shown[rendition]
-	if shown.final == nil || shown.parts[shown.count-1].Gap || !s.shows(rendition) {
+	if !s.partsMakeUpListed(rendition) {
 		return
 	}
 	if c.breaks(partsArePrefix, !slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(whole.Hash) && signedAll(r) })) {
 		c.report(partsArePrefix, "%s, but its parts are of another output, and none is a gap", c.describeEntry(whole))
 	}
+}
+
+func (seen *partSighting) wasFetched() bool { return seen != nil && seen.Hash != proof.Hash{} }
+
+// signedFetchedParts reports whether an attempt signed each of a rendition's parts that a viewer fetched.
+func (s *slot) signedFetchedParts(r *attempt, rendition uint8) bool {
+	if s.parts == nil {
+		return true
+	}
+	for index, seen := range s.parts[rendition].parts {
+		if seen.wasFetched() && (index >= len(r.parts) || r.parts[index].Output != seen.Hash) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *slot) hasPartGap(rendition uint8) bool {
+	return s.parts != nil && slices.ContainsFunc(s.parts[rendition].parts[:], func(seen *partSighting) bool { return seen != nil && seen.Gap })
+}
+
+// partsMakeUpListed reports whether a playlist showed a rendition whole, and its parts without a gap.
+func (s *slot) partsMakeUpListed(rendition uint8) bool {
+	return s.parts != nil && s.parts[rendition].final != nil && !s.hasPartGap(rendition) && s.shows(rendition)
 }
 
 func (c *channel) verifyPart(e *record.PartFetch) error {

@@ -110,6 +110,25 @@ func TestTheLineBetweenBrokenAndKeptForTheChecksOfParts(t *testing.T) {
 			w.fetchPart(sec, 0, http.StatusGone)
 			return func() { receipt.Spoiled = true }
 		}},
+		{"a right part is withdrawn for another worker's wrong one", []rule{fetchable}, func(w *world) mend {
+			w.inParts()
+			w.sign(w.abandon(other, 2500*ms, 2900*ms), 2600*ms, proof.Hash{8}).Spoiled = true
+			fetch := w.fetchPart(3*sec, 0, http.StatusGone)
+			return func() { fetch.Status = http.StatusOK }
+		}},
+		{"the same, though nobody had fetched it", []rule{fetchable}, func(w *world) mend {
+			w.sign(w.task, 100*ms, partHashes[:]...)
+			w.listParts(sec, 2)
+			w.sign(w.abandon(other, 2500*ms, 2900*ms), 2600*ms, proof.Hash{8}).Spoiled = true
+			fetch := w.fetchPart(3*sec, 0, http.StatusGone)
+			return func() { fetch.Status = http.StatusOK }
+		}},
+		{"a right part is withdrawn for a later one", []rule{fetchable}, func(w *world) mend {
+			w.sign(w.task, 100*ms, partHashes[0])
+			w.sign(w.task, 200*ms, partHashes[1]).Spoiled = true
+			fetch := w.fetchPart(sec, 0, http.StatusGone)
+			return func() { fetch.Index = 1 }
+		}},
 		{"a right output is withdrawn for another worker's wrong part", []rule{fetchable}, func(w *world) mend {
 			w.inParts()
 			late, _ := w.work(other, 2500*ms, w.right)
