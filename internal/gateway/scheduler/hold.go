@@ -55,6 +55,9 @@ func (s *Scheduler) sweepParts() {
 
 // learnPartTimes takes a segment that is done, so that no hold follows from the coin of a job whose worker has yet to sign.
 func (c *checker) learnPartTimes(seg *Segment) {
+	if seg.beganBehind() {
+		return
+	}
 	seg.channel.partTimes.add(seg.firstTime, timedSegments)
 	c.checkTimes.recent.add(seg.checkTime, timedChecks)
 	if slices.ContainsFunc(seg.jobs, (*job).checked) {
@@ -77,6 +80,12 @@ type segmentHolds struct {
 	holdsEnded int
 	// These are its entries in partTimes, for its first copies and for its checks, or 0.
 	firstTime, checkTime time.Duration
+}
+
+// beganBehind reports whether workers were asked for the first two parts at once, as after a wait for the ledger or a takeover.
+// The time that they take to catch up says nothing of their usual pace.
+func (h *segmentHolds) beganBehind() bool {
+	return len(h.markedAt) > 1 && h.markedAt[0].Equal(h.markedAt[1])
 }
 
 // startHolds begins the holds of the parts that are new.

@@ -153,3 +153,21 @@ func TestPartsStopWhileNoRefereeTakesTheirReruns(t *testing.T) {
 	w.run(fallBackFor + 3*time.Second)
 	require.Empty(t, w.Fleet().PartsObstacle("channel1"))
 }
+
+func TestSegmentsThatWaitedForTheLedgerDoNotEndTheirChannelsParts(t *testing.T) {
+	w := partsWorld(t, 12)
+	w.finishParts(t, false)
+	for range mostLate {
+		o, _ := w.streamParts(true)
+		o.first = o.first.Add(-time.Second) // So much of it had come when it got its position.
+		o.hold = 100 * time.Millisecond     // So that it is not hedged.
+		_, check := w.find(o.jobs[0].tasks[1])
+		w.holdUp(t, o, check)
+		w.run(2 * segmentTime)
+		require.True(t, o.jobs[0].checkerWasLate())
+	}
+	require.Empty(t, w.Fleet().PartsObstacle("channel0"))
+	require.NotZero(t, w.Counts.PartReruns, "the look back still covers their checks")
+	o, _ := w.streamParts(false)
+	require.Equal(t, shortestHold, o.hold)
+}
