@@ -59,10 +59,14 @@ func (v *viewer) requireWholeInParts(g *cluster.Node, position proof.Position) {
 // showTwoParts begins a broadcast's next segment.
 func (b *broadcaster) showTwoParts() (*arrival, <-chan *segment) {
 	a := b.arrivingWithMarks()
+	return a, b.showTwoPartsOf(a)
+}
+
+func (b *broadcaster) showTwoPartsOf(a *arrival) <-chan *segment {
 	answer := a.sendBy(b.sender)
 	a.writeUntil(1000)
 	eventually(b.n.t, "two parts", func() bool { return len(b.n.viewer(b.channel).parts(b.n.Gateways[1], a.Position)) == 2 })
-	return a, answer
+	return answer
 }
 
 func TestPartsGoOnAtAnotherGatewayWhenTheirsDies(t *testing.T) {

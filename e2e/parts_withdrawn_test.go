@@ -3,11 +3,19 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -15,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // The test signs the verdicts itself, so that the gateway which showed the video is sure to be dead before it can withdraw any.
@@ -47,11 +56,7 @@ func TestAllThatWasFoundWrongIsWithdrawnThoughItsGatewayIsDead(t *testing.T) {
 	secret, err := identity.Load(n.NetworkKey())
 	require.NoError(t, err)
 	referee := identity.Issue(secret.Signer, proof.RoleReferee, "signer")
-	against := func(claim proof.Receipt) *work.Verdict {
-		verdict := &work.Verdict{Claim: claim, Finding: proof.Receipt{Job: claim.Job, Worker: referee.Key()}, Referee: *referee.Certificate}
-		referee.Sign(n.Network.Key, &verdict.Finding)
-		return verdict
-	}
+	against := func(claim proof.Receipt) *work.Verdict { return n.verdictBy(referee, claim) }
 	ledger := client.New(n.Network, referee)
 	defer ledger.Close()
 
@@ -66,6 +71,74 @@ func TestAllThatWasFoundWrongIsWithdrawnThoughItsGatewayIsDead(t *testing.T) {
 	v.awaitGone(wholes[1], "012345 whole")
 	v.awaitGone(wholes[2], "--2345 whole")
 	v.requireWholeInParts(survivor, wholes[3].Job.Position)
+}
+
+func (n *network) verdictBy(referee *identity.Identity, claim proof.Receipt) *work.Verdict {
+	verdict := &work.Verdict{Claim: claim, Finding: proof.Receipt{Job: claim.Job, Worker: referee.Key()}, Referee: *referee.Certificate}
+	referee.Sign(n.Network.Key, &verdict.Finding)
+	return verdict
+}
+
+// A verdictLosingLink is as good as one to a gateway that dies when it hears a verdict.
+type verdictLosingLink struct{ worker.Link }
+
+func (l verdictLosingLink) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
+	if kind == work.KindVerdict {
+		return nil
+	}
+	return l.Link.Send(kind, head, payload...)
+}
+
+// restartRefereeWithVerdicts has the referee find verdicts on its disk, which no gateway hears.
+func (n *network) restartRefereeWithVerdicts(claims ...proof.Receipt) {
+	referee, err := identity.Load(n.Referees[0].KeyFile())
+	require.NoError(n.t, err)
+	n.impersonate(n.Referees[0], func(cfg *worker.Config) {
+		cfg.WrapLink = func(_ string, conn *transport.Conn) worker.Link { return verdictLosingLink{conn} }
+		for _, claim := range claims {
+			kept, err := proto.Marshal(&v1.KeptVerdict{Verdict: canon.Marshal(n.verdictBy(referee, claim)), Evidence: new(v1.Evidence)})
+			require.NoError(n.t, err)
+			require.NoError(n.t, os.WriteFile(filepath.Join(cfg.Dir, proof.Sum(canon.Marshal(&claim)).String()+".verdict.v1"), kept, 0o600))
+		}
+	})
+}
+
+func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 3, Gateways: 2, Workers: 2, Recorders: 1})
+	b, v := n.lowLatencyBroadcaster("news", n.Gateways[0]), n.viewer("news")
+	n.tombola("channel", "set", "news", "--recording", "automatic").ok()
+	var wholes, thirdParts []proof.Receipt
+	for range 4 {
+		a := b.arrivingWithMarks()
+		a.Time = uint64(time.Now().UnixMilli()) // verify takes an open recording without dates for one that was cut short.
+		b.sender.Sign(&a.Source, a.data)
+		answer := b.showTwoPartsOf(a)
+		a.finish()
+		n.requireListed(<-answer)
+		whole, part := v.receipts(n.Gateways[0], a.Position, 2)
+		wholes, thirdParts = append(wholes, whole), append(thirdParts, part)
+	}
+	recording := n.awaitNewestRecording("news", func(r manage.Recording) bool { return r.Segments == 4 })
+	var clip manage.Recording
+	n.tombola("clip", "create", recording.ID, "--start", "0s", "--end", "8s", "--json").into(&clip)
+
+	// There are two workers, so at least one of these makes no conviction.
+	n.restartRefereeWithVerdicts(thirdParts[0], wholes[1], thirdParts[2])
+	v.awaitGone(wholes[0], "--2345 whole")
+	v.awaitGone(wholes[1], "012345 whole")
+	v.awaitGone(wholes[2], "--2345 whole")
+	v.requireWholeInParts(n.Gateways[0], wholes[3].Job.Position)
+	n.tombola("verify", n.Gateways[0].PlaylistURL("news")).fails(1, "this video was withdrawn")
+
+	for _, kept := range []manage.Recording{recording, clip} {
+		eventually(t, kept.ID+" to list only the right output", func() bool {
+			_, text := httpGet(t, beside(kept.Playlist, partsRendition+".m3u8"))
+			lists := func(whole proof.Receipt) bool { return strings.Contains(string(text), whole.Output.String()[:8]) }
+			return lists(wholes[3]) && !slices.ContainsFunc(wholes[:3], lists)
+		})
+		require.Contains(t, n.tombola("verify", kept.Playlist).ok(), "4 segments")
+	}
 }
 
 // receipts returns those of a position's whole rendition and of one of its parts.

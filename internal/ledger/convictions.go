@@ -7,6 +7,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -64,6 +65,19 @@ func (s *service) convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	}
 	conviction := &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
 	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+}
+
+// WithdrawOutput is how a verdict reaches viewers and recordings if no gateway that heard it survives.
+func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputRequest) (*pb.WithdrawOutputResponse, error) {
+	var receipt proof.Receipt
+	if canon.Unmarshal(r.Receipt, &receipt) != nil || !receipt.Worker.Signs(s.network.Key, &receipt) {
+		return nil, money.Refuse(money.Invalid, "the receipt is not signed by the worker that it names")
+	}
+	if referee := peerOf(ctx).Name; s.machine.Revoked(proof.RoleReferee, referee) {
+		return nil, money.Refuse(money.Denied, "referee %q is revoked", referee)
+	}
+	wrong := playlist.Withdrawal{Position: receipt.Job.Position, Hash: receipt.Output}
+	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong)
 }
 
 // heldConvictions returns those for which these workers' bonds are held.

@@ -62,6 +62,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServicePollProcedure:               worker,
 	api.LedgerServiceRedeemProcedure:             ticketHolder,
 	api.LedgerServiceConvictProcedure:            {proof.RoleReferee, proof.RoleGateway},
+	api.LedgerServiceWithdrawOutputProcedure:     {proof.RoleReferee},
 	api.LedgerServiceKeepEvidenceProcedure:       {proof.RoleReferee, proof.RoleGateway},
 	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,

@@ -76,6 +76,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"RetireWorker":       {"operator", &pb.RetireWorkerRequest{Worker: worker}},
 		"Poll":               {"worker referee", &pb.PollRequest{}},
 		"Redeem":             {"worker gateway", &pb.RedeemRequest{Ticket: canon.Marshal(n.winner(10))}},
+		"WithdrawOutput":     {"referee", &pb.WithdrawOutputRequest{}},
 		"Convict":            {"referee gateway", &pb.ConvictRequest{}},
 		"KeepEvidence":       {"referee gateway", &pb.Evidence{Conviction: conviction.Id}},
 		"GetEvidence":        {"operator admin ledger", &pb.GetEvidenceRequest{Conviction: conviction.Id}},

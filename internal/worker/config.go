@@ -77,6 +77,7 @@ type Ledger interface {
 	Poll(context.Context, *pb.PollRequest) (*pb.PollResponse, error)
 	Redeem(context.Context, *pb.RedeemRequest) (*pb.Payment, error)
 	Convict(context.Context, *pb.ConvictRequest) (*pb.Conviction, error)
+	WithdrawOutput(context.Context, *pb.WithdrawOutputRequest) (*pb.WithdrawOutputResponse, error)
 	Deposit(context.Context, *pb.Evidence)
 	ApproveEngine(context.Context, *pb.ApproveEngineRequest) (*pb.Engine, error)
 }

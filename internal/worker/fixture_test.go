@@ -134,6 +134,8 @@ type fakeLedger struct {
 
 	redeemed  chan ticket.Ticket
 	convicted chan *pb.ConvictRequest
+	// withdrawn, if set, must take each withdrawal before that is answered.
+	withdrawn chan *pb.WithdrawOutputRequest
 
 	mu       sync.Mutex
 	standing pb.Worker_Standing
@@ -194,6 +196,17 @@ func (l *fakeLedger) Convict(_ context.Context, request *pb.ConvictRequest) (*pb
 	}
 	l.convicted <- request
 	return cmp.Or(l.conviction, &pb.Conviction{}), nil
+}
+
+func (l *fakeLedger) WithdrawOutput(ctx context.Context, request *pb.WithdrawOutputRequest) (*pb.WithdrawOutputResponse, error) {
+	if l.withdrawn != nil {
+		select {
+		case l.withdrawn <- request:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return &pb.WithdrawOutputResponse{}, nil
 }
 
 func (l *fakeLedger) ApproveEngine(_ context.Context, request *pb.ApproveEngineRequest) (*pb.Engine, error) {

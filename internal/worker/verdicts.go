@@ -88,6 +88,7 @@ func (w *worker) announceKept() {
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
+// Its file stays until the ledger has both convicted the worker and withdrawn the output.
 // awaitFile returns once the verdict's file is no longer being written.
 func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFile func()) {
 	w.mu.Lock()
@@ -101,12 +102,14 @@ func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFil
 		w.mu.Lock()
 		delete(w.unfiled, verdict)
 		w.mu.Unlock()
+		withdrawn := make(chan bool, 1)
+		go func() { withdrawn <- w.withdrawOutput(&verdict.Claim) }()
 		// A worker that is banned already has a conviction for another job.
 		if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
 			evidence.Conviction = conviction.Id
 			w.ledger.Deposit(w.alive, evidence)
 		}
-		if awaitFile(); conviction != nil || w.alive.Err() == nil {
+		if awaitFile(); <-withdrawn && (conviction != nil || w.alive.Err() == nil) {
 			if err := os.RemoveAll(w.verdictFile(verdict)); err != nil {
 				slog.Warn("could not remove a verdict that the ledger has", "error", err)
 			}
@@ -122,6 +125,8 @@ func (l *link) sendVerdict(verdict *work.Verdict) {
 type caseFile struct {
 	// mu is held while a verdict is filed, so that an outage has one call for each cheat to retry.
 	mu sync.Mutex
+	// withdrawing is held likewise while an output is withdrawn.
+	withdrawing sync.Mutex
 	// answers is by money.ConvictionID, which is the same for all renditions of a segment.
 	answers map[string]*pb.Conviction
 	// last is the ID of the conviction in the last answer.
@@ -159,21 +164,41 @@ func (w *worker) convict(verdict *work.Verdict) *pb.Conviction {
 	return conviction
 }
 
-// file asks until the ledger answers, or the referee has stopped.
-func (w *worker) file(verdict *work.Verdict) *pb.Conviction {
+// file returns nil if the ledger refuses the verdict, or the referee stops first.
+func (w *worker) file(verdict *work.Verdict) (conviction *pb.Conviction) {
+	w.askLedger("convict a worker of a wrong output", verdict.Claim.Worker, func(ctx context.Context) (err error) {
+		conviction, err = w.ledger.Convict(ctx, verdict.Request())
+		return err
+	})
+	return conviction
+}
+
+// withdrawOutput is for every verdict, since only the ledger knows whether the output was shown in parts.
+func (w *worker) withdrawOutput(claim *proof.Receipt) (answered bool) {
+	c := w.caseOf(claim.Worker)
+	c.withdrawing.Lock()
+	defer c.withdrawing.Unlock()
+	return w.askLedger("withdraw a wrong output", claim.Worker, func(ctx context.Context) error {
+		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{Receipt: canon.Marshal(claim)})
+		return err
+	})
+}
+
+// askLedger repeats a call about a verdict until the ledger answers, or the referee has stopped.
+func (w *worker) askLedger(toDo string, cheat proof.Key, call func(context.Context) error) (answered bool) {
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
-		conviction, err := w.ledger.Convict(ctx, verdict.Request())
+		err := call(ctx)
 		cancel()
 		switch {
 		case err == nil:
-			return conviction
+			return true
 		case client.Refused(err):
-			slog.Error("could not convict a worker of a wrong output", "worker", verdict.Claim.Worker, "error", err)
-			return nil
+			slog.Error("could not "+toDo, "worker", cheat, "error", err)
+			return true
 		case !pace.Sleep(w.alive, refileWait):
-			slog.Warn("the ledger has yet to take a verdict; it is filed at the next start", "worker", verdict.Claim.Worker, "error", err)
-			return nil
+			slog.Warn("the ledger has yet to take a verdict; it is filed at the next start", "worker", cheat, "error", err)
+			return false
 		}
 	}
 }

@@ -1858,6 +1858,87 @@ func (x *ConvictRequest) GetRefereeCertificate() []byte {
 	return nil
 }
 
+type WithdrawOutputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The worker's Receipt statement.
+	Receipt       []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawOutputRequest) Reset() {
+	*x = WithdrawOutputRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawOutputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawOutputRequest) ProtoMessage() {}
+
+func (x *WithdrawOutputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawOutputRequest.ProtoReflect.Descriptor instead.
+func (*WithdrawOutputRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WithdrawOutputRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type WithdrawOutputResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WithdrawOutputResponse) Reset() {
+	*x = WithdrawOutputResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WithdrawOutputResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WithdrawOutputResponse) ProtoMessage() {}
+
+func (x *WithdrawOutputResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WithdrawOutputResponse.ProtoReflect.Descriptor instead.
+func (*WithdrawOutputResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
 type OverturnRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The conviction's id.
@@ -1868,7 +1949,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1961,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1974,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -1911,7 +1992,7 @@ type KeepEvidenceResponse struct {
 
 func (x *KeepEvidenceResponse) Reset() {
 	*x = KeepEvidenceResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2004,7 @@ func (x *KeepEvidenceResponse) String() string {
 func (*KeepEvidenceResponse) ProtoMessage() {}
 
 func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2017,7 @@ func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 type GetEvidenceRequest struct {
@@ -1950,7 +2031,7 @@ type GetEvidenceRequest struct {
 
 func (x *GetEvidenceRequest) Reset() {
 	*x = GetEvidenceRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2043,7 @@ func (x *GetEvidenceRequest) String() string {
 func (*GetEvidenceRequest) ProtoMessage() {}
 
 func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2056,7 @@ func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetEvidenceRequest) GetConviction() []byte {
@@ -2010,7 +2091,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2103,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2116,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -2113,7 +2194,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2206,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2219,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -2174,7 +2255,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2267,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2280,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2278,7 +2359,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2371,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2384,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2429,7 +2510,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2522,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2535,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2481,7 +2562,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2574,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2587,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2529,7 +2610,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2622,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2635,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -2600,7 +2681,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2693,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2706,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -2664,7 +2745,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2757,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2770,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type ReportRequest struct {
@@ -2710,7 +2791,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2803,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2816,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -2792,7 +2873,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2885,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2898,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -2845,7 +2926,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2938,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2951,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -2929,7 +3010,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3022,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3035,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3109,7 +3190,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3121,7 +3202,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3134,7 +3215,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3168,7 +3249,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3261,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3274,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3223,7 +3304,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3316,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3329,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Member) GetName() string {
@@ -3274,7 +3355,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3367,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3380,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3317,7 +3398,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3410,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3423,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 type RemoveMemberRequest struct {
@@ -3354,7 +3435,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3447,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3460,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3397,7 +3478,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3490,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3503,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 type BackupResponse struct {
@@ -3434,7 +3515,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3527,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3540,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -3514,7 +3595,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3607,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3620,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -3973,7 +4054,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3985,7 +4066,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3998,7 +4079,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4043,7 +4124,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4136,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4149,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4111,7 +4192,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4204,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4217,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4193,7 +4274,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4205,7 +4286,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4218,7 +4299,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4245,7 +4326,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4338,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4351,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4288,7 +4369,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4300,7 +4381,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4313,7 +4394,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type GetNodeRequest struct {
@@ -4324,7 +4405,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4417,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4430,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 type GetNodeResponse struct {
@@ -4376,7 +4457,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4469,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4482,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4482,7 +4563,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4494,7 +4575,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4507,7 +4588,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 type RaiseVersionRequest struct {
@@ -4519,7 +4600,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4531,7 +4612,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4544,7 +4625,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -4566,7 +4647,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4659,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4591,7 +4672,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -4621,7 +4702,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4633,7 +4714,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4774,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4705,7 +4786,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4718,7 +4799,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -4793,7 +4874,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +4886,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4818,7 +4899,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -4860,7 +4941,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4872,7 +4953,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4885,7 +4966,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -4913,7 +4994,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +5006,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4938,7 +5019,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -4966,7 +5047,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5059,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5072,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -5020,7 +5101,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5032,7 +5113,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5045,7 +5126,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -5089,7 +5170,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5101,7 +5182,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5114,7 +5195,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -5205,7 +5286,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5217,7 +5298,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5230,7 +5311,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -5302,7 +5383,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5314,7 +5395,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5327,7 +5408,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -5362,7 +5443,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5455,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5468,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -5417,7 +5498,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5510,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5523,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -5477,7 +5558,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5489,7 +5570,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5502,7 +5583,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -5530,7 +5611,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5542,7 +5623,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5555,7 +5636,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -5583,7 +5664,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5595,7 +5676,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +5689,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -5640,7 +5721,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5733,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5746,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -5717,7 +5798,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5729,7 +5810,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5742,7 +5823,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -5784,7 +5865,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5796,7 +5877,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5809,7 +5890,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6023,7 +6104,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
-	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"1\n" +
+	"\x15WithdrawOutputRequest\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\"\x18\n" +
+	"\x16WithdrawOutputResponse\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +
 	"\x14KeepEvidenceResponse\"L\n" +
@@ -6329,7 +6413,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xb6\x17\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\x8f\x18\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6356,7 +6440,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fRetireWorker\x12\x1f.tombola.v1.RetireWorkerRequest\x1a\x12.tombola.v1.Worker\x129\n" +
 	"\x04Poll\x12\x17.tombola.v1.PollRequest\x1a\x18.tombola.v1.PollResponse\x128\n" +
 	"\x06Redeem\x12\x19.tombola.v1.RedeemRequest\x1a\x13.tombola.v1.Payment\x12=\n" +
-	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12?\n" +
+	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12W\n" +
+	"\x0eWithdrawOutput\x12!.tombola.v1.WithdrawOutputRequest\x1a\".tombola.v1.WithdrawOutputResponse\x12?\n" +
 	"\bOverturn\x12\x1b.tombola.v1.OverturnRequest\x1a\x16.tombola.v1.Conviction\x12F\n" +
 	"\fKeepEvidence\x12\x14.tombola.v1.Evidence\x1a .tombola.v1.KeepEvidenceResponse\x12C\n" +
 	"\vGetEvidence\x12\x1e.tombola.v1.GetEvidenceRequest\x1a\x14.tombola.v1.Evidence\x12E\n" +
@@ -6392,7 +6477,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6420,199 +6505,201 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*PollResponse)(nil),               // 23: tombola.v1.PollResponse
 	(*RedeemRequest)(nil),              // 24: tombola.v1.RedeemRequest
 	(*ConvictRequest)(nil),             // 25: tombola.v1.ConvictRequest
-	(*OverturnRequest)(nil),            // 26: tombola.v1.OverturnRequest
-	(*KeepEvidenceResponse)(nil),       // 27: tombola.v1.KeepEvidenceResponse
-	(*GetEvidenceRequest)(nil),         // 28: tombola.v1.GetEvidenceRequest
-	(*StartRunRequest)(nil),            // 29: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),           // 30: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),                // 31: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),               // 32: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),            // 33: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),           // 34: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                       // 35: tombola.v1.Stub
-	(*LodgeRequest)(nil),               // 36: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),              // 37: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),              // 38: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),             // 39: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),             // 40: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),            // 41: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),       // 42: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),        // 43: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                     // 44: tombola.v1.Member
-	(*Members)(nil),                    // 45: tombola.v1.Members
-	(*ListMembersRequest)(nil),         // 46: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),        // 47: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),              // 48: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),             // 49: tombola.v1.BackupResponse
-	(*Change)(nil),                     // 50: tombola.v1.Change
-	(*Life)(nil),                       // 51: tombola.v1.Life
-	(*RedoRequest)(nil),                // 52: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 53: tombola.v1.RedoResponse
-	(*LastChange)(nil),                 // 54: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),  // 55: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 56: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 57: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 58: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),         // 59: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),        // 60: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                   // 61: tombola.v1.Versions
-	(*Activity_Usage)(nil),             // 62: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 63: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 64: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 65: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 66: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 67: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 68: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 69: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 70: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 71: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 72: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 73: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 74: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 75: tombola.v1.Change.Lives
-	nil,                                // 76: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 77: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 78: tombola.v1.RedoResponse.Refusal
-	nil,                                // 79: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 80: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 81: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 82: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 83: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 84: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 85: tombola.v1.Account
-	(*Profile)(nil),                    // 86: tombola.v1.Profile
-	(*Channel)(nil),                    // 87: tombola.v1.Channel
-	(*Gateway)(nil),                    // 88: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 89: tombola.v1.Ingest
-	(*Operator)(nil),                   // 90: tombola.v1.Operator
-	(*Worker)(nil),                     // 91: tombola.v1.Worker
-	(*Engine)(nil),                     // 92: tombola.v1.Engine
-	(*Rules)(nil),                      // 93: tombola.v1.Rules
-	(*Conviction)(nil),                 // 94: tombola.v1.Conviction
-	(*Day)(nil),                        // 95: tombola.v1.Day
-	(*Draw)(nil),                       // 96: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 97: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 98: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 99: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 100: tombola.v1.Book
-	(*Fund)(nil),                       // 101: tombola.v1.Fund
-	(*Slice)(nil),                      // 102: tombola.v1.Slice
-	(*Tally)(nil),                      // 103: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 104: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 105: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 106: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 107: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 108: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 109: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 110: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 111: tombola.v1.JoinIngestResponse
+	(*WithdrawOutputRequest)(nil),      // 26: tombola.v1.WithdrawOutputRequest
+	(*WithdrawOutputResponse)(nil),     // 27: tombola.v1.WithdrawOutputResponse
+	(*OverturnRequest)(nil),            // 28: tombola.v1.OverturnRequest
+	(*KeepEvidenceResponse)(nil),       // 29: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),         // 30: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),            // 31: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),           // 32: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),                // 33: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),               // 34: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),            // 35: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),           // 36: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                       // 37: tombola.v1.Stub
+	(*LodgeRequest)(nil),               // 38: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),              // 39: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),              // 40: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),             // 41: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),             // 42: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),            // 43: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),       // 44: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),        // 45: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                     // 46: tombola.v1.Member
+	(*Members)(nil),                    // 47: tombola.v1.Members
+	(*ListMembersRequest)(nil),         // 48: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),        // 49: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),              // 50: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),             // 51: tombola.v1.BackupResponse
+	(*Change)(nil),                     // 52: tombola.v1.Change
+	(*Life)(nil),                       // 53: tombola.v1.Life
+	(*RedoRequest)(nil),                // 54: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 55: tombola.v1.RedoResponse
+	(*LastChange)(nil),                 // 56: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),  // 57: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 58: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 59: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 60: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),         // 61: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),        // 62: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                   // 63: tombola.v1.Versions
+	(*Activity_Usage)(nil),             // 64: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 65: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 66: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 67: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 68: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 69: tombola.v1.ReportRequest.WorkerTally
+	nil,                                // 70: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 71: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 72: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 73: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 74: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 75: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 76: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 77: tombola.v1.Change.Lives
+	nil,                                // 78: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 79: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 80: tombola.v1.RedoResponse.Refusal
+	nil,                                // 81: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 82: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 83: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 84: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 85: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 86: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 87: tombola.v1.Account
+	(*Profile)(nil),                    // 88: tombola.v1.Profile
+	(*Channel)(nil),                    // 89: tombola.v1.Channel
+	(*Gateway)(nil),                    // 90: tombola.v1.Gateway
+	(*Ingest)(nil),                     // 91: tombola.v1.Ingest
+	(*Operator)(nil),                   // 92: tombola.v1.Operator
+	(*Worker)(nil),                     // 93: tombola.v1.Worker
+	(*Engine)(nil),                     // 94: tombola.v1.Engine
+	(*Rules)(nil),                      // 95: tombola.v1.Rules
+	(*Conviction)(nil),                 // 96: tombola.v1.Conviction
+	(*Day)(nil),                        // 97: tombola.v1.Day
+	(*Draw)(nil),                       // 98: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 99: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 100: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 101: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 102: tombola.v1.Book
+	(*Fund)(nil),                       // 103: tombola.v1.Fund
+	(*Slice)(nil),                      // 104: tombola.v1.Slice
+	(*Tally)(nil),                      // 105: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 106: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 107: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 108: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 109: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 110: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 111: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 112: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 113: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	84,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	85,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	86,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	84,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	86,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	84,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	87,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	88,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	87,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	88,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	86,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	88,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	86,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	89,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	90,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	89,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	62,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	62,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	90,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	91,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	92,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	93,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	94,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	95,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	91,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	64,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	64,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	92,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	93,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	94,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	95,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	96,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	97,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	93,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	96,  // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	91,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	88,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	92,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	97,  // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	93,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	96,  // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	85,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	87,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	91,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	88,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	92,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	98,  // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	99,  // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	94,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	63,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	64,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	35,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	35,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
-	35,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	65,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	66,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	67,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	93,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	85,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	90,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	91,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	88,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	94,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	87,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	100, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	96,  // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	92,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	101, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	98,  // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	68,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	89,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	44,  // 58: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	95,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	98,  // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	93,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	90,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	94,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	99,  // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	95,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	98,  // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	87,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	89,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	93,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	90,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	94,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	100, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	101, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	96,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	65,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	66,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	37,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	37,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
+	37,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
+	67,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	68,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	69,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	95,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	87,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	92,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	93,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	90,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	96,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	89,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	102, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	98,  // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	94,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	103, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	100, // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	70,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	91,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	46,  // 58: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 59: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 60: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
 	1,   // 61: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
 	14,  // 62: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 63: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 64: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	69,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	98,  // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 67: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	71,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	100, // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	28,  // 67: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 68: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 69: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	70,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	71,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	72,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	91,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	73,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	94,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	75,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	65,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	74,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	77,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	50,  // 80: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	50,  // 81: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	78,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	51,  // 83: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	79,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	80,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	50,  // 86: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	81,  // 87: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	98,  // 88: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	82,  // 89: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	83,  // 90: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	35,  // 91: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	102, // 92: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	103, // 93: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	85,  // 94: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	87,  // 95: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	92,  // 96: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	100, // 97: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	35,  // 98: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	94,  // 99: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	76,  // 100: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	103, // 101: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	51,  // 102: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	54,  // 103: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	44,  // 104: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	72,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	73,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	74,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	93,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	75,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	96,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	77,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	67,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	76,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	79,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	52,  // 80: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	52,  // 81: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	80,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	53,  // 83: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	81,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	82,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	52,  // 86: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	83,  // 87: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	100, // 88: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	84,  // 89: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	85,  // 90: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 91: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	104, // 92: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	105, // 93: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	87,  // 94: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	89,  // 95: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	94,  // 96: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	102, // 97: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 98: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	96,  // 99: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	78,  // 100: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	105, // 101: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	53,  // 102: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	56,  // 103: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	46,  // 104: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,   // 105: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,   // 106: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,   // 107: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -6620,9 +6707,9 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 109: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
 	5,   // 110: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
 	6,   // 111: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	104, // 112: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	105, // 113: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	106, // 114: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	106, // 112: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	107, // 113: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	108, // 114: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
 	8,   // 115: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
 	9,   // 116: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
 	10,  // 117: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
@@ -6635,72 +6722,74 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	22,  // 124: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
 	24,  // 125: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
 	25,  // 126: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 127: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	107, // 128: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	28,  // 129: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	29,  // 130: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	31,  // 131: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	33,  // 132: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	36,  // 133: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	38,  // 134: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	40,  // 135: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	42,  // 136: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	43,  // 137: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	98,  // 138: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 139: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	46,  // 140: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	44,  // 141: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	47,  // 142: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	59,  // 143: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	60,  // 144: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	48,  // 145: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	55,  // 146: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	108, // 147: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	85,  // 148: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	85,  // 149: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	85,  // 150: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	85,  // 151: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	85,  // 152: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	85,  // 153: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 154: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	109, // 155: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	101, // 156: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	85,  // 157: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	87,  // 158: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	87,  // 159: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 160: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	90,  // 161: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	90,  // 162: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 163: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	90,  // 164: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	91,  // 165: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	91,  // 166: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 167: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	110, // 168: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	94,  // 169: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	94,  // 170: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	27,  // 171: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	107, // 172: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	30,  // 173: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	32,  // 174: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	34,  // 175: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	37,  // 176: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	39,  // 177: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	41,  // 178: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	92,  // 179: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	92,  // 180: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	98,  // 181: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 182: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	45,  // 183: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	45,  // 184: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	45,  // 185: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	61,  // 186: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	61,  // 187: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	49,  // 188: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	56,  // 189: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	111, // 190: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	148, // [148:191] is the sub-list for method output_type
-	105, // [105:148] is the sub-list for method input_type
+	26,  // 127: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 128: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	109, // 129: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 130: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 131: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 132: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 133: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 134: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	40,  // 135: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	42,  // 136: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	44,  // 137: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	45,  // 138: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	100, // 139: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	59,  // 140: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	48,  // 141: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	46,  // 142: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	49,  // 143: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	61,  // 144: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	62,  // 145: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	50,  // 146: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	57,  // 147: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	110, // 148: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	87,  // 149: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	87,  // 150: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	87,  // 151: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	87,  // 152: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	87,  // 153: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	87,  // 154: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 155: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	111, // 156: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	103, // 157: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	87,  // 158: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	89,  // 159: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	89,  // 160: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 161: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	92,  // 162: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	92,  // 163: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 164: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	92,  // 165: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	93,  // 166: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	93,  // 167: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 168: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	112, // 169: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	96,  // 170: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 171: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	96,  // 172: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 173: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	109, // 174: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 175: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 176: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 177: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	39,  // 178: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	41,  // 179: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	43,  // 180: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	94,  // 181: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	94,  // 182: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	100, // 183: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	60,  // 184: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	47,  // 185: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	47,  // 186: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	47,  // 187: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	63,  // 188: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	63,  // 189: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	51,  // 190: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	58,  // 191: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	113, // 192: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	149, // [149:193] is the sub-list for method output_type
+	105, // [105:149] is the sub-list for method input_type
 	105, // [105:105] is the sub-list for extension type_name
 	105, // [105:105] is the sub-list for extension extendee
 	0,   // [0:105] is the sub-list for field type_name
@@ -6717,7 +6806,7 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -6743,7 +6832,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[70].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[72].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6754,7 +6843,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   84,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

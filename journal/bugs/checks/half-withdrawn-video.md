@@ -8,18 +8,45 @@
 - A wrong part spoils the later parts and the whole rendition, and the whole is what is recorded. A wrong whole has wrong parts.
 - A worker is convicted once. Verdicts on its other renditions and positions make no conviction.
 
-**Cure.** A referee already sends each verdict to every gateway, for the ban. Each gateway now withdraws on those as it does on convictions, and reads from the playlist what else the output spoils.
-It reads again until the position is decided. A whole goes with its parts only if none of them is a gap, so a referee's rendition that replaced a cheat's stays. No format changed.
+**First cure.** A referee already sends each verdict to every gateway, for the ban. Each gateway withdrew on those as it did on convictions, and read from the playlist what else the output spoils.
+It read again until the position is decided. A whole goes with its parts only if none of them is a gap, so a referee's rendition that replaced a cheat's stays. No format changed.
 
 | Option | Why not |
 |---|---|
 | Compare the parts with the referee's bytes, from the conviction's evidence | Only one verdict against each worker has evidence, and every gateway would fetch a source and two outputs |
 | Withdraw all that a convict has signed | Most of it may be right, and recordings would lose that for good |
-| Have the playlist group work out what a hash spoils | It saves a read, but changes what a logged command does |
+| Have the playlist group work out what a hash spoils | It saves a read, but changes what a logged command does. That was the wrong choice, as the next section shows |
 
-**Cost.** A verdict on a whole does not say where it differs, so its right first parts are now withdrawn too. Each verdict on a low-latency channel costs each gateway one or two commands and a read, and more while the position is undecided. That was not measured with many gateways.
+A verdict on a whole does not say where it differs, so its right first parts are withdrawn too.
 
-**What stays.** Neither case has a test.
+## What that left, and the second cure
 
-- A verdict that makes no conviction is kept nowhere. If every gateway that heard it dies before its commit, that output stays.
-- A playlist keeps the parts of eight segments. A later verdict on a part no longer leads to its whole.
+The first two were known. The others were found by reading the first cure.
+
+| Wrong video stayed if | Now |
+|---|---|
+| Every gateway that heard a verdict died before its commit, and the verdict made no conviction | The referee keeps each verdict on its disk until the channel's playlist group confirms it, by `WithdrawOutput` |
+| A verdict on a part came over eight segments late, when the playlist no longer had the parts | Each listed rendition has 10 bytes of each of its parts' hashes, in the playlist and in recordings |
+| Any verdict came after the playlist had forgotten the entry, as one from the docket can. The recording and its clips kept the video for good | The group takes it however late, and feeds it to recorders for an hour, even if recording has been turned off |
+| `low_latency` was turned off before the verdict | The group goes by whether the channel had shown parts, and not by its setting |
+| A gateway stopped between withdrawing a part and the segment's listing | The group works out what a wrong output spoils, at the command and whenever it shows more |
+
+Gateways still withdraw on each verdict, in case the referee dies. That is now one command and no read.
+
+`TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips` has a real referee find verdicts on its disk, and loses those that it sends to gateways. Before the second cure it waits for ever.
+
+| Option | Why not |
+|---|---|
+| Put every verdict in the money group, and carry it to the playlist group as bars are | Money would keep and snapshot what only playlists need. The referee's disk holds it already |
+| Have `Convict` withdraw | The two groups may have different leaders, and it is called once for a segment, not for each output |
+| Keep parts as long as entries | It about doubles their memory, and only moves the limit |
+| Withdraw a late part's whole rendition by its name | The listed whole may be the referee's own, which a recording would lose |
+| Spread from all that is withdrawn, and not from what was found wrong | Two renditions can share a right first part. A wrong whole would take the other with it |
+
+**Cost.** 62 bytes for each rendition of a segment in parts. A referee makes one more call for each verdict, which commits nothing for a channel without parts. A late withdrawal has recorders read the head of each of the channel's clips.
+
+**What stays.** These have no test.
+
+- The referee's disk is lost, and every gateway that heard it dies, before any of them reaches the ledger. The verdict then exists nowhere.
+- No recorder runs in the hour after the verdict.
+- The ledger is restored between the listing and the verdict. Positions are then used again, and a verdict does not say which one it means.

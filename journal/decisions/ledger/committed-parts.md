@@ -100,6 +100,6 @@ lost and repeated commands, elections and changes of access. Each of six planted
 
 ## Limits
 
-- A withdrawal needs one surviving gateway that [heard the verdict](../../bugs/checks/half-withdrawn-video.md).
+- A withdrawal needs the referee, or one surviving gateway that [heard the verdict](../../bugs/checks/half-withdrawn-video.md).
 - A change of encoder in mid-segment leaves viewers of whole segments a gap of up to 2 s. Without parts the position is used again.
 - Usage counts listed segments, so it leaves out the shown parts of a gap, though the account may be charged for them. That is so of all a sender's waste, with or without parts.

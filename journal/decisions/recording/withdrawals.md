@@ -19,7 +19,7 @@ Only the wrong rendition goes. Playlists list the nearest other in its place, an
 
 A clip gets a new MP4, under a name that has the list's hash, so two recorders cannot mix theirs up. A clip that is still being made is waited for, since it may have read its source too early.
 
-The feed forgets a withdrawal with its entry. So owner and backup keep it on disk, and copy it from each other, until the store has it. Each applies it, and the second finds nothing to do.
+The feed forgets a withdrawal [after an hour](../../bugs/checks/half-withdrawn-video.md). So owner and backup keep it on disk, and copy it from each other, until the store has it. Each applies it, and the second finds nothing to do.
 
 ## What the tests found
 

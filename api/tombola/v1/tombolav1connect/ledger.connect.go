@@ -95,6 +95,9 @@ const (
 	LedgerServiceRedeemProcedure = "/tombola.v1.LedgerService/Redeem"
 	// LedgerServiceConvictProcedure is the fully-qualified name of the LedgerService's Convict RPC.
 	LedgerServiceConvictProcedure = "/tombola.v1.LedgerService/Convict"
+	// LedgerServiceWithdrawOutputProcedure is the fully-qualified name of the LedgerService's
+	// WithdrawOutput RPC.
+	LedgerServiceWithdrawOutputProcedure = "/tombola.v1.LedgerService/WithdrawOutput"
 	// LedgerServiceOverturnProcedure is the fully-qualified name of the LedgerService's Overturn RPC.
 	LedgerServiceOverturnProcedure = "/tombola.v1.LedgerService/Overturn"
 	// LedgerServiceKeepEvidenceProcedure is the fully-qualified name of the LedgerService's
@@ -201,6 +204,9 @@ type LedgerServiceClient interface {
 	// already gets its conviction again. Evidence that was overturned, or whose engine was never
 	// approved, is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
+	// Referee. Returns once the channel's playlist group has withdrawn a wrong output, or has nothing to withdraw.
+	// Only that group's leader answers.
+	WithdrawOutput(context.Context, *v1.WithdrawOutputRequest) (*v1.WithdrawOutputResponse, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
 	// Referee or gateway. The node that is asked keeps any parts of a conviction's evidence, outside the log, while its bond is held.
@@ -390,6 +396,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Convict")),
 			connect.WithClientOptions(opts...),
 		),
+		withdrawOutput: connect.NewClient[v1.WithdrawOutputRequest, v1.WithdrawOutputResponse](
+			httpClient,
+			baseURL+LedgerServiceWithdrawOutputProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("WithdrawOutput")),
+			connect.WithClientOptions(opts...),
+		),
 		overturn: connect.NewClient[v1.OverturnRequest, v1.Conviction](
 			httpClient,
 			baseURL+LedgerServiceOverturnProcedure,
@@ -543,6 +555,7 @@ type ledgerServiceClient struct {
 	poll               *connect.Client[v1.PollRequest, v1.PollResponse]
 	redeem             *connect.Client[v1.RedeemRequest, v1.Payment]
 	convict            *connect.Client[v1.ConvictRequest, v1.Conviction]
+	withdrawOutput     *connect.Client[v1.WithdrawOutputRequest, v1.WithdrawOutputResponse]
 	overturn           *connect.Client[v1.OverturnRequest, v1.Conviction]
 	keepEvidence       *connect.Client[v1.Evidence, v1.KeepEvidenceResponse]
 	getEvidence        *connect.Client[v1.GetEvidenceRequest, v1.Evidence]
@@ -758,6 +771,15 @@ func (c *ledgerServiceClient) Redeem(ctx context.Context, req *v1.RedeemRequest)
 // Convict calls tombola.v1.LedgerService.Convict.
 func (c *ledgerServiceClient) Convict(ctx context.Context, req *v1.ConvictRequest) (*v1.Conviction, error) {
 	response, err := c.convict.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// WithdrawOutput calls tombola.v1.LedgerService.WithdrawOutput.
+func (c *ledgerServiceClient) WithdrawOutput(ctx context.Context, req *v1.WithdrawOutputRequest) (*v1.WithdrawOutputResponse, error) {
+	response, err := c.withdrawOutput.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1005,6 +1027,9 @@ type LedgerServiceHandler interface {
 	// already gets its conviction again. Evidence that was overturned, or whose engine was never
 	// approved, is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
+	// Referee. Returns once the channel's playlist group has withdrawn a wrong output, or has nothing to withdraw.
+	// Only that group's leader answers.
+	WithdrawOutput(context.Context, *v1.WithdrawOutputRequest) (*v1.WithdrawOutputResponse, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
 	// Referee or gateway. The node that is asked keeps any parts of a conviction's evidence, outside the log, while its bond is held.
@@ -1190,6 +1215,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Convict")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceWithdrawOutputHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceWithdrawOutputProcedure,
+		svc.WithdrawOutput,
+		connect.WithSchema(ledgerServiceMethods.ByName("WithdrawOutput")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceOverturnHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceOverturnProcedure,
 		svc.Overturn,
@@ -1362,6 +1393,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRedeemHandler.ServeHTTP(w, r)
 		case LedgerServiceConvictProcedure:
 			ledgerServiceConvictHandler.ServeHTTP(w, r)
+		case LedgerServiceWithdrawOutputProcedure:
+			ledgerServiceWithdrawOutputHandler.ServeHTTP(w, r)
 		case LedgerServiceOverturnProcedure:
 			ledgerServiceOverturnHandler.ServeHTTP(w, r)
 		case LedgerServiceKeepEvidenceProcedure:
@@ -1499,6 +1532,10 @@ func (UnimplementedLedgerServiceHandler) Redeem(context.Context, *v1.RedeemReque
 
 func (UnimplementedLedgerServiceHandler) Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Convict is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) WithdrawOutput(context.Context, *v1.WithdrawOutputRequest) (*v1.WithdrawOutputResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.WithdrawOutput is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error) {
