@@ -73,6 +73,9 @@ func (s *Scheduler) credit(counts func(*Worker) bool) (capacity, credit, free, u
 		}
 		offer := s.offer(w)
 		room := min(w.room(), offer.Credit-min(w.held, offer.Credit))
+		if !s.available(w) {
+			room = 0 // One that is on trial takes a single attempt, whatever its credit.
+		}
 		capacity, credit, free = capacity+cores(offer.Capacity), credit+cores(offer.Credit), free+cores(room)
 		if offer.Capacity > 0 {
 			unbooked += cores(room) - cores(w.held-min(offer.Credit, w.held))

@@ -91,6 +91,7 @@ func (p *planner) Afford(share float64) { p.affordable = share }
 func (p *planner) ShareWith(others []ration.Report) { p.otherGateways = others }
 
 func (s *Scheduler) plan() {
+	s.measureDeliveries()
 	var onAir []*channel
 	for _, c := range s.channels {
 		if c.cut, c.fits = 0, false; s.now.Before(c.onAirUntil) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/ration"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A network is several gateways' schedulers that share their workers' credit and CPU. Channels are numbered from the oldest.
@@ -165,9 +164,6 @@ func TestAFleetThatOverstatesItsCapacityLosesNoSegment(t *testing.T) {
 
 func TestWorkersThatBoastDoNotDelayATrim(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "many segments were late") {
-		return
-	}
 	w := warm(t, 24)
 	w.everyWorker(func(f *fakeWorker) { f.finite = true })
 	for _, f := range w.fleet[:2] {

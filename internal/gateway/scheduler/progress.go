@@ -170,6 +170,7 @@ func (a *attempt) reach(now time.Time, ms uint32) {
 		// The round trip may have been timed at a busy moment.
 		a.worker.roundTrip = min(a.worker.roundTrip, max(now.Sub(a.chunks[a.finished].sentAt), 0))
 		a.timeChunk(now)
+		a.worker.delivery.spell.countChunk(a)
 		if a.finishedAt = a.expected(); now.Before(a.finishedAt) {
 			a.finishedAt = now
 		}

@@ -106,6 +106,7 @@ func (s *Scheduler) takeLate(t *task) {
 func (s *Scheduler) takeOnTime(t *task) {
 	a, w, j := t.attempt, t.worker, t.job
 	a.gaveResult, w.carried = true, max(w.carried, w.held, a.cost)
+	w.delivery.spell.countResult(a)
 	s.stop(t, delivered)
 	for _, o := range j.tasks {
 		o.outrun = o.outrun || o.state == running && o.lags() && !a.lagged && !w.Referee

@@ -73,7 +73,9 @@ type Worker struct {
 	longestGap time.Duration
 	stalled    bool
 
-	load work.Load
+	// load is as much as is believed of what it states.
+	load     work.Load
+	delivery delivery
 	// held is the cost of its tasks, less those that are ending.
 	held work.CPU
 	// carried is the most that it has held here while it delivered on time.
@@ -178,7 +180,8 @@ func (s *Scheduler) Heard(came time.Time, w *Worker, load work.Load) {
 	}
 	load.Capacity = min(load.Capacity, maxCapacity)
 	load.Credit = min(load.Credit, load.Capacity)
-	w.load, w.excused = load, 0
+	w.delivery.stated = load
+	w.load, w.excused = w.delivery.believed(), 0
 }
 
 // Idle reports whether the worker has answered every task.
@@ -268,6 +271,7 @@ func (s *Scheduler) quiet(w *Worker) bool {
 // Excuse takes a delay of the gateway's own out of the worker's time.
 func (w *Worker) Excuse(pause time.Duration) {
 	w.excused += pause
+	w.delivery.spell.since = w.delivery.spell.since.Add(pause)
 	for _, a := range w.attempts {
 		if a.starved = a.starved || pause >= starvedAfter; a.finished < len(a.chunks) && a.lag == keepingUp {
 			a.finishedAt = later(a.finishedAt, a.chunks[a.finished].sentAt).Add(pause)

@@ -142,12 +142,12 @@ With nothing idle and no overhead but checks, ladders would have 91%. So the fle
 
 By the ratio, no gain in capacity is shown. Each build's lab measures plain for itself, and the new one's figure for it was 8 to 16% higher in every pair. That is not traced.
 
-## Open: workers that boast
+## Workers that boast
 
 Two of 24 workers state four times their capacity, and eight others are lost. The load then seems safe, and the boasters seem empty.
 In the scheduler's simulation, 804 of 1,250 later segments waited over a second, and some were gaps. The old budget had 707, with 38 gaps.
 Bearing no wait once more than eight segments queue gave 621, with 27 gaps, and ending the patience at a wait of 2.4 s changed nothing more. Neither was kept.
-A gateway should probably believe only the capacity that it has seen a worker deliver. `TestWorkersThatBoastDoNotDelayATrim` is marked.
+A gateway now [believes only what it has seen](../scheduling/delivered-capacity.md) of a worker that falls behind.
 
 ## The backlog of a lost fleet
 

@@ -1,0 +1,167 @@
+package scheduler
+
+import (
+	"math"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+// A worker that is behind is doing all that it can, so the work that it then finishes shows its real capacity.
+// If that is far under what it states, routing and planning go by what was seen. See journal/decisions/scheduling/delivered-capacity.md.
+
+const (
+	// A worker is flat out while most of its attempts, and at least fewestBehind, are later than behindBy. Fewer may just be sick.
+	fewestBehind, behindBy = 3, 300 * time.Millisecond
+	// A spell of that tells something after shortestSpell. A new one begins after longestSpell, so that old news does not count.
+	shortestSpell, longestSpell = time.Second, 10 * time.Second
+	// An honest worker's capacity is an estimate too. It is believed if the worker shows this share of it.
+	honestShare = 0.6
+	// Spells come and go, so a worker that has fallen short of that counts as short for shortFor.
+	shortFor = 3 * time.Second
+	// A ceiling is at least this share of a usual worker's capacity, so that its worker gets the work with which to raise it.
+	leastCeilingShare = 0.125
+	// While its worker keeps up, a ceiling rises each second by provenRise if the worker is booked up to it, and else by idleRise.
+	provenRise, idleRise = 0.1, 0.01
+)
+
+// A delivery is what this gateway has seen of a worker's capacity.
+type delivery struct {
+	// stated is the worker's own word. ceiling is the most capacity that is believed, in cores, or 0 if all is.
+	stated  work.Load
+	ceiling float64
+	spell   spell
+	// shortAt is when it last fell short.
+	shortAt time.Time
+}
+
+// A spell is a time for which a worker has been flat out. Each plan that finds it otherwise empties the spell.
+type spell struct {
+	since time.Time
+	// finished is the work that it has done for this gateway, in nominal core-seconds.
+	finished float64
+	// These are sums over the spell's plans, of the cores that this gateway had booked, and that all had.
+	bookedHere, bookedByAll float64
+	// best is the highest capacity that it has shown. Later figures lack the work that hedges have cancelled.
+	best float64
+}
+
+func (s *spell) lasted(now time.Time) time.Duration {
+	if s.bookedHere == 0 {
+		return 0
+	}
+	return now.Sub(s.since)
+}
+
+// capacity takes it that other gateways have had as much work done for what they had booked.
+func (s *spell) capacity(now time.Time) float64 {
+	return s.finished / now.Sub(s.since).Seconds() * s.bookedByAll / s.bookedHere
+}
+
+// countChunk takes the report of an attempt's next chunk.
+func (s *spell) countChunk(a *attempt) {
+	c := a.chunks[a.finished]
+	s.finished += cores(a.cost) * float64(c.toMs-c.fromMs) / 1000
+}
+
+// countResult takes one of an attempt's results, which finishes that rendition's share of the chunks that are left.
+func (s *spell) countResult(a *attempt) {
+	for _, c := range a.chunks[a.finished:] {
+		s.finished += cores(a.cost) / float64(len(a.profiles)) * float64(c.toMs-c.fromMs) / 1000
+	}
+}
+
+func (d *delivery) heldByOthers() work.CPU { return d.stated.Capacity - d.stated.Credit }
+
+// believed takes what is not believed of the capacity off the credit too.
+func (d *delivery) believed() work.Load {
+	if d.ceiling == 0 {
+		return d.stated
+	}
+	capacity := min(d.stated.Capacity, max(work.CPU(math.Round(d.ceiling*float64(work.Core))), 1))
+	return work.Load{Capacity: capacity, Credit: capacity - min(d.heldByOthers(), capacity)}
+}
+
+// fallsShort needs a spell that has begun.
+func (d *delivery) fallsShort(now time.Time) bool {
+	return max(d.spell.best, d.spell.capacity(now)) < honestShare*cores(d.stated.Capacity)
+}
+
+// measureDeliveries comes before each plan.
+func (s *Scheduler) measureDeliveries() {
+	fewFallShort := s.fewFallShort()
+	for _, w := range s.workers {
+		if fewFallShort {
+			s.setCeiling(&w.delivery)
+		}
+		s.followSpell(w)
+		if w.onTrial() { // Hedges may have ended its spell before that told anything. It must show anew that it is larger than most.
+			w.delivery.ceiling = cores(min(w.load.Capacity, s.usualCapacity))
+		}
+	}
+}
+
+// fewFallShort reports whether most workers deliver. If they do not, the cause may be the gateway's own link or CPU.
+func (s *Scheduler) fewFallShort() bool {
+	working, short := 0, 0
+	for _, w := range s.workers {
+		d := &w.delivery
+		if d.spell.lasted(s.now) >= shortestSpell/2 && d.fallsShort(s.now) {
+			d.shortAt = s.now
+		}
+		if s.now.Sub(d.shortAt) < shortFor {
+			short++
+		}
+		if len(w.attempts) > 0 {
+			working++
+		}
+	}
+	return 2*short < working
+}
+
+func (s *Scheduler) setCeiling(d *delivery) {
+	if d.spell.lasted(s.now) < shortestSpell {
+		return
+	}
+	d.spell.best = max(d.spell.best, d.spell.capacity(s.now))
+	if doubted := d.believed() != d.stated; doubted || d.fallsShort(s.now) {
+		d.ceiling = max(d.spell.best, leastCeilingShare*cores(s.usualCapacity))
+	}
+}
+
+// followSpell goes on with a worker's spell, or ends it.
+func (s *Scheduler) followSpell(w *Worker) {
+	d, behind := &w.delivery, w.attemptsBehind(s.now)
+	if behind == 0 {
+		w.raiseCeiling()
+	}
+	booked := w.booking() + d.heldByOthers()
+	halfFull := 2*booked >= min(w.load.Capacity, s.usualCapacity) // An emptier one is behind for some other cause.
+	flatOut := halfFull && behind >= fewestBehind && 2*behind > len(w.attempts)
+	if !flatOut || s.now.Sub(d.spell.since) > longestSpell {
+		d.spell = spell{since: s.now}
+		return
+	}
+	d.spell.bookedHere += cores(w.booking())
+	d.spell.bookedByAll += cores(booked)
+}
+
+func (w *Worker) attemptsBehind(now time.Time) (behind int) {
+	for _, a := range w.attempts {
+		if a.finished < len(a.chunks) && now.Sub(a.expected()) > behindBy+w.roundTrip {
+			behind++
+		}
+	}
+	return behind
+}
+
+func (w *Worker) raiseCeiling() {
+	d, rise := &w.delivery, idleRise
+	if w.booked() {
+		rise = provenRise
+	}
+	d.ceiling *= 1 + rise*planEvery.Seconds()
+	if d.ceiling > cores(maxCapacity) {
+		d.ceiling = 0
+	}
+}

@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+// gapsBesideABoaster loses four of twelve workers that some gateways share. One of the rest states four times its capacity.
+func gapsBesideABoaster(gateways int) (gaps int) {
+	n := newNetwork(gateways, 12)
+	for _, w := range n.gateways {
+		boaster := w.fleet[0]
+		boaster.capacity, boaster.overstated = 4*boaster.capacity, 3
+	}
+	for channel := range 125 {
+		n.start(1, channel%gateways)
+	}
+	n.run(10 * time.Second)
+	for _, w := range n.gateways {
+		for _, f := range w.fleet[8:12] {
+			f.frozen = true
+		}
+	}
+	n.run(25 * time.Second)
+	for _, o := range slices.Concat(n.segments...) {
+		if o.done && len(o.Outputs) == 0 {
+			gaps++
+		}
+	}
+	return gaps
+}
+
+func TestABoasterThatSomeGatewaysShareCostsNoSegment(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, gapsBesideABoaster(4))
+	require.Zero(t, gapsBesideABoaster(12))
+}
+
+func TestABoasterThatManyGatewaysShareCostsNoSegment(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "segments became gaps") {
+		return
+	}
+	require.Zero(t, gapsBesideABoaster(30), "segments became gaps")
+}
+
+func TestAWorkerCountsForWhatItDeliversUntilItDeliversMore(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 10)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	large := w.fleet[0]
+	usual := large.capacity
+	large.capacity, large.overstated = 3*usual, 2
+	w.offer(100, 20*time.Second, w.stream)
+	require.InEpsilon(t, cores(usual), cores(large.load.Capacity), 0.5, "its ceiling swings about the truth")
+
+	large.overstated = 0
+	w.offer(125, 30*time.Second, w.stream)
+	requireComplete(t, w.load(125, 10*time.Second)...)
+}
+
+func TestNoWorkerIsDoubtedWhileMostFallShort(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 10)
+	w.offer(100, 4*time.Second, w.stream)
+	w.everyWorker(func(f *fakeWorker) { f.finite, f.overstated = true, 1.5 })
+	w.everyTick = func() {
+		w.everyWorker(func(f *fakeWorker) { require.Equal(t, f.capacity, f.load.Capacity) })
+	}
+	w.offer(100, 6*time.Second, w.stream)
+}
