@@ -215,3 +215,18 @@ func TestHedgeThatIsHeldUpWhileItWaitsForReadingReadsAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestWithholderThatFloodsItsLinkIsHedgedThoughTheLeaseFlickers(t *testing.T) {
+	w := warm(t, 20)
+	began := w.clock
+	o := w.whole(0, func(o *outcome) {
+		o.MayBuy = func() bool { return w.clock.Sub(began)%(400*time.Millisecond) < 370*time.Millisecond }
+	})
+	holder, _ := w.holder(o)
+	holder.flooding = true
+	for _, task := range holder.running {
+		task.withheld = true
+	}
+	w.run(3 * time.Second)
+	requireComplete(t, o)
+}

@@ -163,9 +163,12 @@ func (t *task) mayBeUnread() bool {
 }
 
 // resetReadBy is for jobs whose purchase is made, or is held up by something else. The next must first read all that has come meanwhile.
+// A time that has not yet been read up to is kept, or brief obstacles would put a hedge off for ever.
 func resetReadBy(jobs ...*job) {
 	for _, j := range jobs {
-		j.readBy = time.Time{}
+		if !j.readBy.IsZero() && !j.has((*task).mayBeUnread) {
+			j.readBy = time.Time{}
+		}
 	}
 }
 
