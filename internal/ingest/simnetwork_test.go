@@ -287,9 +287,9 @@ func (n *simNetwork) wasCalm(from, until time.Time) bool {
 	return !slices.ContainsFunc(n.faults, func(f *fault) bool { return f.overlaps(from, until) })
 }
 
-// failedToHold reports whether a gateway died, slept or was cut off before it could have given a file that came in this time a position.
+// failedToHold reports whether a gateway had one of these faults before it could have given a file that came in this time a position.
 // An outage of the ledger puts that off.
-func (n *simNetwork) failedToHold(gateway int, from, until time.Time) bool {
+func (n *simNetwork) failedToHold(gateway int, from, until time.Time, kinds ...faultKind) bool {
 	until = until.Add(2 * forwardSilence)
 	for _, f := range n.faults {
 		if f.overlaps(from, until) && f.until.Add(2*forwardSilence).After(until) {
@@ -297,7 +297,7 @@ func (n *simNetwork) failedToHold(gateway int, from, until time.Time) bool {
 		}
 	}
 	return slices.ContainsFunc(n.faults, func(f *fault) bool {
-		return f.gateway == gateway && f.kind != outage && f.kind != drain && f.overlaps(from, until)
+		return f.gateway == gateway && slices.Contains(kinds, f.kind) && f.overlaps(from, until)
 	})
 }
 

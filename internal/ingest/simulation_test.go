@@ -59,6 +59,8 @@ type simFile struct {
 	made    time.Time
 	gateway int
 	answers []simAnswer
+	// sentTo has the gateway of each try.
+	sentTo []int
 }
 
 type simAnswer struct {
@@ -142,6 +144,7 @@ func (s *simulation) deliver(f *simFile, own dice) {
 				body, patience = &pacedReader{f.data, len(f.data)/10 + 1, f.length / 10, time.Now()}, patience+f.length
 			}
 		}
+		f.sentTo = append(f.sentTo, gateway)
 		answered := make(chan int, 1)
 		s.requests.Go(func() { answered <- s.put(f, gateway, body) })
 		select {
@@ -298,7 +301,8 @@ func (s *simulation) checkPositions(f *simFile, fail func(string, ...any)) {
 	}
 }
 
-// checkLosses wants a gap for each file that is missing between two that are listed, unless its first gateway failed while it had the file.
+// checkLosses wants a gap for each file that is missing between two that are listed, unless its first gateway died or slept while it had the file,
+// or was cut off and the sender went on at another.
 func (s *simulation) checkLosses(fail func(string, ...any)) {
 	var missing []*simFile
 	before := -1
@@ -307,8 +311,12 @@ func (s *simulation) checkLosses(fail func(string, ...any)) {
 		if f.index == 0 {
 			before, missing = -1, nil // A broadcast has no positions until it has begun.
 		}
+		missing = slices.DeleteFunc(missing, func(m *simFile) bool {
+			moved := slices.ContainsFunc(f.sentTo, func(gateway int) bool { return gateway != m.gateway })
+			return moved && s.failedToHold(m.gateway, m.made.Add(-m.length), m.made, cutFromLedger)
+		})
 		if at < 0 {
-			if !s.failedToHold(f.gateway, f.made.Add(-f.length), f.made) {
+			if !s.failedToHold(f.gateway, f.made.Add(-f.length), f.made, kill, pause) {
 				missing = append(missing, f)
 			}
 			continue

@@ -91,6 +91,12 @@ func (b *body) drop() {
 	b.held.Release()
 }
 
+func (b *body) isKept() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.dropped
+}
+
 // open returns a reader from the body's start, or errNotKept.
 func (b *body) open() (io.Reader, error) {
 	b.mu.Lock()

@@ -56,6 +56,8 @@ type channel struct {
 	queue queue
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
+	// leftovers counts the files that have been kept since their senders were sent away.
+	leftovers atomic.Int64
 
 	mu      lock
 	history history
@@ -287,6 +289,9 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return c.finishHead(f), nil
 	}
 	v, earlier := c.judge(f)
+	if f.leftover && !c.history.wantsLeftover(v, f.arrival.at) {
+		return reply{}, refuseLeftover(confirmed)
+	}
 	if v != repeat && v != start {
 		if err := c.awaitTwin(f); err != nil {
 			return reply{}, err

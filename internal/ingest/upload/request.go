@@ -34,6 +34,8 @@ type request struct {
 	closing bool
 	// unsized says that the sender did not state a length, and so may be making the file as it goes.
 	unsized bool
+	// leftover says that its sender has been sent away, and waits for no answer.
+	leftover bool
 }
 
 func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
@@ -46,11 +48,18 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 		r.readForwardingHeaders()
 	}
 	defer s.track(r)()
+	kept := false
+	defer func() {
+		if r.body != nil && !kept {
+			r.body.release()
+		}
+	}()
 	switch err := s.admit(w, r); {
 	case err == nil:
 	case forwarded && anotherMayServe(err):
 		http.Error(w, err.Error(), statusDeclined)
 	default:
+		kept = errors.Is(err, ingest.ErrSentAway) && s.keepLeftover(r)
 		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
 	}
 }
@@ -86,8 +95,8 @@ func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
 		return err
 	}
 	defer func() {
-		// The broadcast has reported its gaps, and a request that is declined is served elsewhere.
-		if err != nil && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
+		// The broadcast has reported its gaps, and a request that is declined is served elsewhere. A leftover's refusal is no news.
+		if err != nil && !r.leftover && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
 			s.Note(r.Channel, err)
 		}
 	}()
@@ -109,12 +118,15 @@ func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
 	if _, err := buffers.Check(int(r.http.ContentLength)); err != nil {
 		return err
 	}
-	r.body = newBody(r.http.Body, s.Memory.Hold(r.Channel), func() arrival { return s.dateLastByte(r) })
-	defer r.body.release()
+	s.openBody(r)
 	if matters, err := r.identify(); !matters {
 		return err
 	}
 	return s.route(w, r)
+}
+
+func (s *Server) openBody(r *request) {
+	r.body = newBody(r.http.Body, s.Memory.Hold(r.Channel), func() arrival { return s.dateLastByte(r) })
 }
 
 // identify reads the request's name. It reports false for a playlist that ends nothing, and for an error.

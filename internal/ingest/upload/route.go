@@ -34,6 +34,7 @@ const (
 	statusDeclined = http.StatusMisdirectedRequest
 
 	headerRole, headerRemote, headerUnsized = "Tombola-Role", "Tombola-Remote", "Tombola-Unsized"
+	headerLeftover                          = "Tombola-Leftover"
 	trailerAge, trailerUnread               = "Tombola-Age-Ms", "Tombola-Unread-Ms"
 )
 
@@ -192,7 +193,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 	}
 	out.ContentLength, out.Trailer = -1, trailers
 	out.Header = http.Header{
-		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)},
+		headerRole: {string(as)}, headerRemote: {r.Remote}, headerUnsized: {strconv.FormatBool(r.unsized)}, headerLeftover: {strconv.FormatBool(r.leftover)},
 		"X-Forwarded-For": {r.host()}, "Accept": r.http.Header.Values("Accept"),
 	}
 	answer, err := s.peers.Forward(gateway, out)
@@ -210,7 +211,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(uploadTimeout))
 	maps.Copy(w.Header(), answer.Header)
 	w.WriteHeader(answer.StatusCode)
-	if _, err := io.Copy(w, answer.Body); err != nil {
+	if _, err := io.Copy(w, answer.Body); err != nil && !r.leftover {
 		panic(http.ErrAbortHandler) // The sender must not take half of its renditions for all.
 	}
 	return nil
@@ -219,6 +220,7 @@ func (s *Server) forward(ctx context.Context, w http.ResponseWriter, r *request,
 func (r *request) readForwardingHeaders() {
 	header := r.http.Header
 	r.role, r.Remote, r.unsized = owner, header.Get(headerRemote), header.Get(headerUnsized) == "true"
+	r.leftover = header.Get(headerLeftover) == "true"
 	if role(header.Get(headerRole)) == heir {
 		r.role = heir
 	}

@@ -1,0 +1,89 @@
+package upload
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+// This file keeps a file whose sender was told to use another gateway, and offers it once this gateway can serve again. ffmpeg reads
+// no answer, so that file would be neither listed nor a gap. If its sender did go elsewhere, the leftover is a late first try.
+
+// maxLeftovers is for one channel. It is 6 s of short files, and the newest make gaps of any that were let go.
+const maxLeftovers = 6
+
+var errStaleLeftover = errors.New("the broadcast of a file that was kept is over")
+
+// keepLeftover reads the rest of a request that is being sent away. If it reports true, it has taken the body over.
+func (s *Server) keepLeftover(sentAway *request) bool {
+	if sentAway.role != direct || sentAway.http.Method == http.MethodDelete || !s.readWholeFile(sentAway) {
+		return false
+	}
+	r := *sentAway
+	r.ctx, r.leftover = context.Background(), true
+	answered := s.track(&r)
+	go func() {
+		defer answered()
+		defer r.body.release()
+		if s.awaitServing(&r) {
+			_ = s.route(noAnswer{}, &r) // Its sender has had its answer.
+		}
+	}()
+	return true
+}
+
+// readWholeFile reports whether a request is a file, and all of it is in memory.
+func (s *Server) readWholeFile(r *request) bool {
+	if r.body == nil {
+		r.Channel = ingest.ChannelOf(r.StreamKey)
+		s.openBody(r)
+		if matters, _ := r.identify(); !matters { // It is refused in any case.
+			return false
+		}
+	}
+	content, err := r.body.open()
+	if err == nil {
+		_, err = io.CopyN(io.Discard, content, maxKeptBytes)
+	}
+	return errors.Is(err, io.EOF) && !r.closing && r.body.isKept()
+}
+
+// awaitServing reports whether this gateway has stopped sending the channel away while the leftover was still of use.
+func (s *Server) awaitServing(r *request) bool {
+	c := s.holdChannel(r.Channel)
+	defer c.release()
+	number, began := c.leftovers.Add(1), s.Awake()
+	for pace.Sleep(s.serving, askEvery) && s.Awake().Sub(began) < patience && c.leftovers.Load()-number < maxLeftovers {
+		if _, err := s.Pipeline.Authorize(r.ctx, r.Request); !errors.Is(err, ingest.ErrSentAway) {
+			return err == nil
+		}
+	}
+	return false
+}
+
+// wantsLeftover reports whether one belongs to the broadcast on air. It must never begin another, since its sender may have finished or restarted meanwhile.
+func (h *history) wantsLeftover(v verdict, arrived time.Time) bool {
+	if v == next || v == later {
+		return h.run()[0].arrived.Before(arrived)
+	}
+	return v == repeat
+}
+
+func refuseLeftover(confirmed bool) error {
+	if !confirmed {
+		return errUnconfirmed
+	}
+	return errStaleLeftover
+}
+
+// noAnswer discards the answer to a leftover.
+type noAnswer struct{}
+
+func (noAnswer) Header() http.Header         { return http.Header{} }
+func (noAnswer) WriteHeader(int)             {}
+func (noAnswer) Write(p []byte) (int, error) { return len(p), nil }
