@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,8 +29,10 @@ func clipFile(t *testing.T, segments uint64) string {
 
 // An ffmpegViewer decodes a live playlist from its first segment.
 type ffmpegViewer struct {
-	ended chan error
-	// The rest may be read after awaitEnd. pictures are as pictureSums returns them.
+	process *os.Process
+	ended   chan error
+	decoded atomic.Int64
+	// The rest may be read after awaitEnd or stop. pictures are as pictureSums returns them.
 	log         bytes.Buffer
 	pictures    []string
 	stalls      int
@@ -44,6 +47,7 @@ func watchWithFFmpeg(t *testing.T, playlistURL string) *ffmpegViewer {
 	listing, err := cmd.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, cmd.Start())
+	v.process = cmd.Process
 	go func() {
 		v.timePictures(bufio.NewScanner(listing))
 		v.ended <- cmd.Wait()
@@ -66,7 +70,13 @@ func (v *ffmpegViewer) timePictures(lines *bufio.Scanner) {
 			}
 		}
 		v.pictures, last = append(v.pictures, line[strings.LastIndex(line, ",")+1:]), time.Now()
+		v.decoded.Add(1)
 	}
+}
+
+func (v *ffmpegViewer) stop() {
+	_ = v.process.Kill() // It may have quit.
+	<-v.ended
 }
 
 func (v *ffmpegViewer) awaitEnd(t *testing.T) {

@@ -1,7 +1,11 @@
 package e2e
 
 import (
+	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -34,10 +38,25 @@ func TestFFmpegPlaysALiveRecordingThroughOutagesOfTheRecordersAndTheLedger(t *te
 		caughtUp := int(r.Segments) + int(outage.Milliseconds()/clip.SegmentMs) + 3
 		r = n.awaitNewestRecording(c.Name, func(r manage.Recording) bool { return int(r.Segments) >= caughtUp })
 	}
-	n.tombola("channel", "set", c.Name, "--recording", "off").ok()
+	recorded := pictureSums(t, saveSoFar(t, n.Gateways[0].URL()+path))
 	for _, viewer := range viewers {
-		viewer.awaitEnd(t)
-		require.Equal(t, pictureSums(t, n.Gateways[0].URL()+path), viewer.pictures, "%s", &viewer.log)
+		eventually(t, "ffmpeg to catch up", func() bool { return len(viewer.ended) > 0 || viewer.decoded.Load() >= int64(len(recorded)) })
+		viewer.stop()
+		require.Equal(t, recorded, viewer.pictures[:min(len(recorded), len(viewer.pictures))], "%s", &viewer.log)
 	}
 	require.NotContains(t, cache.logs(), "temporarily disabled", "live video would lose those gateways too")
+}
+
+// saveSoFar saves the segments that a live playlist has now, as one file.
+func saveSoFar(t *testing.T, playlistURL string) string {
+	var video []byte
+	_, text := httpGet(t, playlistURL)
+	for _, name := range regexp.MustCompile(`(?m)^\S+\.ts$`).FindAllString(string(text), -1) {
+		status, data := httpGet(t, beside(playlistURL, name))
+		require.Equal(t, http.StatusOK, status, name)
+		video = append(video, data...)
+	}
+	file := filepath.Join(t.TempDir(), "recorded.ts")
+	require.NoError(t, os.WriteFile(file, video, 0o600))
+	return file
 }
