@@ -171,3 +171,15 @@ func TestSegmentsThatWaitedForTheLedgerDoNotEndTheirChannelsParts(t *testing.T) 
 	o, _ := w.streamParts(false)
 	require.Equal(t, shortestHold, o.hold)
 }
+
+func TestARerunThatWaitsOutAnOutageOfTheLedgerDoesNotEndParts(t *testing.T) {
+	w := partsWorld(t, 3)
+	o, _ := w.finishParts(t, false)
+	w.stale = true
+	w.run(lookBackFor)
+	w.checker.rerun(o.jobs[0].accepted)
+	w.run(longestRerun + 2*time.Second)
+	w.stale = false
+	w.run(2 * time.Second)
+	require.Empty(t, w.Fleet().PartsObstacle("channel1"))
+}

@@ -54,7 +54,8 @@ func (f PartFallback) PartsObstacle(channel string) string {
 
 // updateFallback is called every second.
 func (s *Scheduler) updateFallback() {
-	f := PartFallback{refereesBehind: s.checker.reruns.behind(s.now)}
+	ledgerIsOut := s.now.After(s.freshUntil) // No task is sent then.
+	f := PartFallback{refereesBehind: s.checker.reruns.behind(s.now, ledgerIsOut)}
 	for name, ch := range s.channels {
 		if s.now.Before(ch.lateChecks.wholeUntil) {
 			f.lateChannels = append(f.lateChannels, name)
@@ -80,10 +81,10 @@ func (a *awaitedReruns) add(now time.Time, t *task) {
 }
 
 // behind reports whether one has waited too long within the last fallBackFor.
-func (a *awaitedReruns) behind(now time.Time) bool {
+func (a *awaitedReruns) behind(now time.Time, ledgerIsOut bool) bool {
 	a.waiting = slices.DeleteFunc(a.waiting, func(r awaitedRerun) bool { return !r.task.doubted })
 	for i, r := range a.waiting {
-		if r.task.job.mayBeProposed() {
+		if ledgerIsOut || r.task.job.mayBeProposed() {
 			a.waiting[i].since = now // It waits for the ledger, and not for a referee.
 		} else if now.Sub(r.since) > longestRerun {
 			a.behindUntil = now.Add(fallBackFor)

@@ -14,9 +14,18 @@ A segment that waits for the ledger, or is resent, asks workers for several part
 
 The record does not say which four they were. Workers had been paused twice in the minute before, and those checks were truly late.
 
-**Wrong guess.** That referees were thought to be behind. That rule already leaves out a wait for the ledger.
+**A second cause,** found by reading, needs a longer outage. A gateway sends no task while the ledger is out, so a rerun of a listed segment waits. After 15 s it took its referees for behind, and turned off every channel's parts until a minute after the outage.
 
-**Cure.** A segment whose first two parts were asked for at once counts neither for the fall back nor for the hold. The look back still reruns for its late checks, so cheats gain nothing.
-`TestSegmentsThatWaitedForTheLedgerDoNotEndTheirChannelsParts` fails without that.
+**Cure.** A segment whose first two parts were asked for at once counts neither for the fall back nor for the hold. The look back still reruns for its late checks, so cheats gain nothing. A rerun's wait does not count while the ledger is out.
+Each has a test in `scheduler/hold_test.go` that fails without it.
 
-**What stays.** The backlog's pace, which keeps a recovering fleet from being swamped.
+**On real processes no gain was shown.** Each cell is one run, with ffmpeg on two crowded cores.
+
+| Faults | Before | With the first cure |
+|---|---|---|
+| The ledger paused for 3 s, then killed for 7. Three channels | 17 to 18 s without parts, and no fall back | The same |
+| First all workers paused, killed, and paused with the referees. Four channels | One channel fell back | One fell back, and a gateway's two others with it for slow referees. Workers took far longer to return in this run |
+
+So in the first record the paused workers probably mattered more than the ledger did.
+
+**What stays.** The backlog's pace, which keeps a recovering fleet from being swamped. A fall back for workers that really were late lasts its whole minute.
