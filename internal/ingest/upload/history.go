@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -77,6 +78,16 @@ func (h *history) pace() time.Duration {
 
 func (h *history) sending(now time.Time) bool {
 	return h.onAir && now.Sub(h.heard) < max(playlist.OffAir, 2*h.pace())
+}
+
+// firstPendingPosition returns that of the oldest file which viewers cannot see whole. It is 0 if there is none, or if they can see its start.
+func (h *history) firstPendingPosition() proof.Position {
+	for _, e := range h.run() {
+		if e.Pending {
+			return e.At
+		}
+	}
+	return 0
 }
 
 func (h *history) nextSerial() uint64 {
