@@ -12,7 +12,7 @@ import (
 
 // This file has a group catch up with the positions that a long outage has kept from it.
 
-// A note is tried every noteEvery, for noteFor. No leap is longer than that.
+// A note is tried every noteEvery, and when its group is back, for noteFor. No leap is longer than that.
 const noteEvery, noteFor = 200 * time.Millisecond, 24 * time.Hour
 
 // mayLeap is false for a broadcast from before a restore. What that has forgotten was not lost, so the broadcast must start again.
@@ -35,6 +35,6 @@ func (c *Client) KeepNoting(ctx context.Context, h *proof.Header, part *playlist
 		return c.Note(ctx, h, part, end)
 	}
 	for errors.Is(try(), ErrUnavailable) && newest() && !c.stopped.Load() && time.Since(end) < noteFor {
-		time.Sleep(noteEvery)
+		c.group(h.Channel).awaitReturn(noteEvery)
 	}
 }

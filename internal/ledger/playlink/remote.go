@@ -39,6 +39,7 @@ type remote struct {
 	silent     time.Duration // since the leader last said that it leads
 	unanswered time.Duration // for which requests have waited, with no answer to any
 	down       bool          // either went on too long: everything fails at once
+	returned   chan struct{} // closed when down ends, and nil while it is false
 	ticks      int
 	lastID     uint64
 	calls      map[uint64]*call
@@ -187,7 +188,10 @@ func (g *remote) observe(from *pulser, s *groupStatus) {
 		g.follow(from)
 	}
 	if conn == g.leader {
-		g.silent, g.down = 0, false
+		if g.down {
+			close(g.returned)
+		}
+		g.silent, g.down, g.returned = 0, false, nil
 		g.ready.Store(true)
 	}
 }
@@ -259,7 +263,7 @@ func (g *remote) tick(elapsed time.Duration) (name, address string) {
 }
 
 func (g *remote) giveUp() {
-	g.down = true
+	g.down, g.returned = true, make(chan struct{})
 	g.ready.Store(false)
 	for _, c := range g.calls {
 		c.done <- ErrUnavailable
@@ -268,6 +272,17 @@ func (g *remote) giveUp() {
 	g.dropCopies()
 	g.follow(nil)
 	g.term = 0 // Terms start lower after a restore from a backup.
+}
+
+// awaitReturn sleeps for longest, or until the group is back if it is down.
+func (g *remote) awaitReturn(longest time.Duration) {
+	g.mu.Lock()
+	returned := g.returned
+	g.mu.Unlock()
+	select {
+	case <-returned:
+	case <-time.After(longest):
+	}
 }
 
 func (g *remote) close() {
