@@ -37,6 +37,36 @@ The table has the ms from the first viewer's having a part to each other's. 100 
 
 The guess was that either would remove the wait. But viewers who wake together then ask for the part together, and wait 500 ms for that instead. A player's buffer must cover the tail, which did not move, so the plain configuration stays, and the manual gives the figure.
 
+A second try shortened the wait for the parts themselves. 100 viewers each asked for the next part of 100 kB ahead of its time, for 10 s, from a mock gateway and without TLS. Each row was run twice, on two crowded cores. In all of them, each part left the gateway once.
+
+| ms from a part's making to a viewer's having it | Median | p90 | p99 | nginx's CPU s |
+|---|---|---|---|---|
+| **One lock, as shipped** | 253, 261 | 456, 456 | 496, 494 | 0.33, 0.43 |
+| Five caches in a row. The first four have `proxy_cache_lock_timeout 100ms` | 57, 57 | 100, 103 | 110, 116 | 1.25, 1.29 |
+| One that asks again every 100 ms, through a second server that turns away all but one request | 51, 51 | 91, 93 | 101, 101 | 1.24, 1.23 |
+
+So the poll is the whole of the delay, and 200 ms of it can be had back, for over three times the CPU. Neither is shipped, since a cache is there for large audiences.
+Five caches hold up to eight more connections for each viewer. Asking again left 9,400 closed connections after 20 s, because nginx drops one whose error it intercepts. Either would also let any local process read private parts.
+
+The last row's configuration:
+
+```nginx
+limit_conn_zone $uri zone=one_each:1m;
+server {
+    listen 127.0.0.1:8079;
+    location / { limit_conn one_each 1; limit_conn_status 429; proxy_cache_key inner$uri; proxy_pass http://gateways; }
+}
+# In the viewers' server:
+location @briefly {
+    if ($request_time !~ ^0\.[0-4]) { return 504; }
+    proxy_pass http://127.0.0.1:8079;
+    proxy_cache_lock_timeout 100ms;
+    proxy_intercept_errors on;
+    error_page 429 = @briefly;
+    error_page 504 = @patiently;
+}
+```
+
 ## The demo
 
 With the setting on, the demo without ffmpeg had no parts, and its test passed. Its source wrote each segment at once, as the channel's health said. It now writes frame by frame, and the test waits for a part.
