@@ -102,7 +102,7 @@ On a quiet machine of 32 cores, `7b747387` ran once each, for 60 s. Nothing was 
 | `0855db6f` | 19; 217; 2 | 0; 452; 0 | 1,260; ∞; 738 | 67; 4,489; 0 | 12.0 to 12.2 |
 | `444bec80` | 177; 48; 32 | 39; 0; 0 | 4,180; 506; 524 | 8,339; 0; 0 | 11.4 to 12.0 |
 
-**The new build's first run broke P10 32 times.** In one case, a gateway bought a rendition from two more workers at one instant, 1.6 s after the first of two right results had been sent. The record was not kept, and this is not traced.
+**The new build's first run broke P10 32 times.** In one case, a gateway bought a rendition from two more workers at one instant, 1.6 s after the first of two right results had been sent. The record was not kept. [Runs that repeat it](../../bugs/payments/bought-again-on-a-busy-host.md) show takeovers from a frozen gateway.
 
 ## What limits it now
 
