@@ -19,7 +19,9 @@ const (
 	honestShare = 0.6
 	// Spells come and go, so a worker that has fallen short of that counts as short for shortFor.
 	shortFor = 3 * time.Second
-	// A ceiling is at least this share of a usual worker's capacity, so that its worker gets the work with which to raise it.
+	// A ceiling leaves this share of what was seen for the worker's backlog.
+	catchUpShare = 0.1
+	// A worker is taken to have at least this share of the usual capacity, so that it gets the work with which to raise its ceiling.
 	leastCeilingShare = 0.125
 	// While its worker keeps up, a ceiling rises each second by provenRise if the worker is booked up to it, and else by idleRise.
 	provenRise, idleRise = 0.1, 0.01
@@ -31,8 +33,8 @@ type delivery struct {
 	stated  work.Load
 	ceiling float64
 	spell   spell
-	// shortAt is when it last fell short.
-	shortAt time.Time
+	// It was last flat out at flatOutAt, and last fell short at shortAt.
+	flatOutAt, shortAt time.Time
 }
 
 // A spell is a time for which a worker has been flat out. Each plan that finds it otherwise empties the spell.
@@ -93,11 +95,9 @@ func (s *Scheduler) measureDeliveries() {
 	for _, w := range s.workers {
 		if fewFallShort {
 			s.setCeiling(&w.delivery)
+			s.capOnTrial(w)
 		}
 		s.followSpell(w)
-		if w.onTrial() { // Hedges may have ended its spell before that told anything. It must show anew that it is larger than most.
-			w.delivery.ceiling = cores(min(w.load.Capacity, s.usualCapacity))
-		}
 	}
 }
 
@@ -124,15 +124,25 @@ func (s *Scheduler) setCeiling(d *delivery) {
 		return
 	}
 	d.spell.best = max(d.spell.best, d.spell.capacity(s.now))
-	if doubted := d.believed() != d.stated; doubted || d.fallsShort(s.now) {
-		d.ceiling = max(d.spell.best, leastCeilingShare*cores(s.usualCapacity))
+	seen := max(d.spell.best, leastCeilingShare*cores(s.usualCapacity))
+	if doubted := d.believed() != d.stated; doubted || seen < honestShare*cores(d.stated.Capacity) {
+		d.ceiling = (1 - catchUpShare) * seen
+	}
+}
+
+// capOnTrial is for a worker that was flat out, and was ejected. Hedges may have ended its spell before that told its capacity.
+// So it must show anew that it is larger than most.
+func (s *Scheduler) capOnTrial(w *Worker) {
+	d := &w.delivery
+	if w.onTrial() && s.now.Sub(d.flatOutAt) < shortFor && d.believed().Capacity > s.usualCapacity {
+		d.ceiling = cores(s.usualCapacity)
 	}
 }
 
 // followSpell goes on with a worker's spell, or ends it.
 func (s *Scheduler) followSpell(w *Worker) {
-	d, behind := &w.delivery, w.attemptsBehind(s.now)
-	if behind == 0 {
+	d, behind := &w.delivery, w.attemptsBehind(s.now, behindBy)
+	if keepsUp := w.attemptsBehind(s.now, 0) == 0; keepsUp {
 		w.raiseCeiling()
 	}
 	booked := w.booking() + d.heldByOthers()
@@ -142,13 +152,14 @@ func (s *Scheduler) followSpell(w *Worker) {
 		d.spell = spell{since: s.now}
 		return
 	}
+	d.flatOutAt = s.now
 	d.spell.bookedHere += cores(w.booking())
 	d.spell.bookedByAll += cores(booked)
 }
 
-func (w *Worker) attemptsBehind(now time.Time) (behind int) {
+func (w *Worker) attemptsBehind(now time.Time, by time.Duration) (behind int) {
 	for _, a := range w.attempts {
-		if a.finished < len(a.chunks) && now.Sub(a.expected()) > behindBy+w.roundTrip {
+		if a.finished < len(a.chunks) && now.Sub(a.expected()) > by+w.roundTrip {
 			behind++
 		}
 	}
@@ -157,7 +168,7 @@ func (w *Worker) attemptsBehind(now time.Time) (behind int) {
 
 func (w *Worker) raiseCeiling() {
 	d, rise := &w.delivery, idleRise
-	if w.booked() {
+	if w.booked() || w.room() < work.Core { // Less may fit no ladder.
 		rise = provenRise
 	}
 	d.ceiling *= 1 + rise*planEvery.Seconds()

@@ -49,6 +49,16 @@ func TestABoasterThatManyGatewaysShareCostsNoSegment(t *testing.T) {
 	require.Zero(t, gapsBesideABoaster(30), "segments became gaps")
 }
 
+func TestTheBacklogThatBoastersLeaveIsSoonCleared(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "many segments were late") {
+		return
+	}
+	w := seeded(13, 24, 1)
+	w.load(48, 20*time.Second)
+	requireTimelyTrimBesideBoasters(t, w)
+}
+
 func TestAWorkerCountsForWhatItDeliversUntilItDeliversMore(t *testing.T) {
 	t.Parallel()
 	w := warm(t, 10)
@@ -73,4 +83,24 @@ func TestNoWorkerIsDoubtedWhileMostFallShort(t *testing.T) {
 		w.everyWorker(func(f *fakeWorker) { require.Equal(t, f.capacity, f.load.Capacity) })
 	}
 	w.offer(100, 6*time.Second, w.stream)
+}
+
+func TestATrialAloneCostsALargeWorkerNoCapacity(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 5)
+	large := w.fleet[0]
+	large.capacity *= 8
+	large.failures = ejectAt
+	w.offer(10, 4*time.Second, w.stream)
+	require.Equal(t, large.capacity, large.load.Capacity)
+}
+
+func TestAWorkerWithALowCeilingGetsTheWorkToRaiseIt(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 10)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	recovered := w.fleet[0]
+	recovered.delivery.ceiling = leastCeilingShare * cores(recovered.capacity)
+	w.offer(100, 40*time.Second, w.stream)
+	require.Equal(t, recovered.capacity, recovered.load.Capacity)
 }

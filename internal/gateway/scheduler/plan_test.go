@@ -164,7 +164,10 @@ func TestAFleetThatOverstatesItsCapacityLosesNoSegment(t *testing.T) {
 
 func TestWorkersThatBoastDoNotDelayATrim(t *testing.T) {
 	t.Parallel()
-	w := warm(t, 24)
+	requireTimelyTrimBesideBoasters(t, warm(t, 24))
+}
+
+func requireTimelyTrimBesideBoasters(t *testing.T, w *world) {
 	w.everyWorker(func(f *fakeWorker) { f.finite = true })
 	for _, f := range w.fleet[:2] {
 		f.capacity, f.overstated = believedTimes*f.capacity, believedTimes-1

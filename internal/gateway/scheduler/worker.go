@@ -110,6 +110,7 @@ func (s *Scheduler) Connect(m Member, referee bool, link Link) *Worker {
 		s.known[m.Key] = w
 	}
 	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, s.now, 0, work.Load{}, m.Engine, m.Cores
+	w.delivery.stated = work.Load{}
 	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, s.now, lossyGap
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
@@ -190,8 +191,10 @@ func (w *Worker) Idle() bool { return len(w.tasks) == 0 }
 // usable reports whether the worker would be given jobs, if it had room.
 func (w *Worker) usable() bool { return w.state == serving && !w.Banned && !w.Retired }
 
-// speed is the capacity of one of its cores, by its own word.
-func (w *Worker) speed() float64 { return float64(max(w.load.Capacity, 1)) / float64(max(w.Cores, 1)) }
+// speed is the capacity of one of its cores, by its own word. If its ceiling made it look slow, it would not get the work to raise that.
+func (w *Worker) speed() float64 {
+	return float64(max(w.delivery.stated.Capacity, 1)) / float64(max(w.Cores, 1))
+}
 
 func (w *Worker) room() work.CPU {
 	if w.congested {
