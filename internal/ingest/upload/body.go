@@ -91,10 +91,14 @@ func (b *body) drop() {
 	b.held.Release()
 }
 
-func (b *body) isKept() bool {
+// keepWhole reads the rest of the body, and reports whether all of it has come and is kept.
+func (b *body) keepWhole() bool {
+	if content, err := b.open(); err == nil {
+		_, _ = io.CopyN(io.Discard, content, maxKeptBytes) // b.err has any error.
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !b.dropped
+	return errors.Is(b.err, io.EOF) && !b.dropped
 }
 
 // open returns a reader from the body's start, or errNotKept.

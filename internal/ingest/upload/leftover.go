@@ -3,10 +3,10 @@ package upload
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -20,8 +20,8 @@ const maxLeftovers = 6
 var errStaleLeftover = errors.New("the broadcast of a file that was kept is over")
 
 // keepLeftover reads the rest of a request that is being sent away. If it reports true, it has taken the body over.
-func (s *Server) keepLeftover(sentAway *request) bool {
-	if sentAway.role != direct || sentAway.http.Method == http.MethodDelete || !s.readWholeFile(sentAway) {
+func (s *Server) keepLeftover(w http.ResponseWriter, sentAway *request) bool {
+	if sentAway.role != direct || sentAway.http.Method == http.MethodDelete || !s.readWholeFile(w, sentAway) {
 		return false
 	}
 	r := *sentAway
@@ -37,20 +37,22 @@ func (s *Server) keepLeftover(sentAway *request) bool {
 	return true
 }
 
-// readWholeFile reports whether a request is a file, and all of it is in memory.
-func (s *Server) readWholeFile(r *request) bool {
-	if r.body == nil {
-		r.Channel = ingest.ChannelOf(r.StreamKey)
+// readWholeFile reports whether a request is a file, and all of it is in memory. Its refusal waits for that, so it is given little time.
+func (s *Server) readWholeFile(w http.ResponseWriter, r *request) bool {
+	r.Channel = ingest.ChannelOf(r.StreamKey) // Only a good key is sent away.
+	if s.Limits.Acquire(r.Channel) != nil {
+		return false
+	}
+	defer s.Limits.Release(r.Channel)
+	defer s.AfterAwake(deadlines.Gap, func() { _ = http.NewResponseController(w).SetReadDeadline(time.Now()) })()
+
+	if unread := r.body == nil; unread {
 		s.openBody(r)
-		if matters, _ := r.identify(); !matters { // It is refused in any case.
+		if matters, err := r.identify(); err != nil || !matters {
 			return false
 		}
 	}
-	content, err := r.body.open()
-	if err == nil {
-		_, err = io.CopyN(io.Discard, content, maxKeptBytes)
-	}
-	return errors.Is(err, io.EOF) && !r.closing && r.body.isKept()
+	return !r.closing && r.body.keepWhole()
 }
 
 // awaitServing reports whether this gateway has stopped sending the channel away while the leftover was still of use.

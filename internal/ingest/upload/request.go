@@ -59,7 +59,7 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 	case forwarded && anotherMayServe(err):
 		http.Error(w, err.Error(), statusDeclined)
 	default:
-		kept = errors.Is(err, ingest.ErrSentAway) && s.keepLeftover(r)
+		kept = errors.Is(err, ingest.ErrSentAway) && s.keepLeftover(w, r)
 		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
 	}
 }
