@@ -13,6 +13,7 @@ import (
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -162,5 +163,24 @@ func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
 		for _, n := range w.nodes {
 			require.False(t, n.Progress()[0].HasWithdrawals, "they are done, and are not begun again")
 		}
+	})
+}
+
+func TestAVerdictAfterARestoreReachesWhatWasRecordedBeforeIt(t *testing.T) {
+	if knownbug.Fails(t, "the recording keeps the wrong video") {
+		return
+	}
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.broadcast("a", time.Minute)
+		time.Sleep(5 * time.Minute)
+		w.stopLedger()
+		w.restore(time.Minute)
+		w.startLedger()
+		w.with(func() {
+			c := w.channel("a")
+			c.lateWithdrawals = []*playlistv1.Withdrawal{{Position: 3, Hash: c.playlist[3].Renditions[0].Hash[:]}}
+		})
+		time.Sleep(5 * time.Minute)
+		require.Equal(t, []proof.Withdrawn{{Entry: 3, Rendition: "720p"}}, w.recordings("a")[0].Manifest.Withdrawn, "the recording keeps the wrong video")
 	})
 }

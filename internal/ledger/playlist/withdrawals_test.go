@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -104,4 +105,15 @@ func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
 	l.wait((2 * time.Minute).Milliseconds())
 	require.Empty(t, l.machine.AppendActive(nil))
 	require.False(t, l.machine.Feed("news", 1).HasWithdrawals)
+}
+
+func TestAWrongOutputWaitsForRecordersThatAreAwayForHours(t *testing.T) {
+	if knownbug.Fails(t, "no recorder has heard of it") {
+		return
+	}
+	l := showingTwoParts(t)
+	l.listLastPart(t)
+	l.findWrong(t, 12)
+	l.wait((2 * time.Hour).Milliseconds())
+	require.True(t, l.machine.Feed("news", 1).HasWithdrawals, "it is forgotten, though no recorder has heard of it")
 }

@@ -45,7 +45,7 @@ Gateways still withdraw on each verdict, in case the referee dies. That is now o
 
 **Cost.** 62 bytes for each rendition of a segment in parts. A referee makes one more call for each verdict, which commits nothing for a channel without parts. A late withdrawal has recorders read the head of each of the channel's clips.
 
-**What stays.** These have no test.
+**What stays.** The last two have marked tests, and no fix was tried.
 
 - The referee's disk is lost, and every gateway that heard it dies, before any of them reaches the ledger. The verdict then exists nowhere.
 - No recorder runs in the hour after the verdict.
