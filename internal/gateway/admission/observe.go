@@ -18,6 +18,9 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	defer c.mu.Unlock()
 	span := c.pauses.Tick(now)
 	stalled := c.review(now, span)
+	if span.Paused() && !c.starved() {
+		c.supply.wokeAt = now
+	}
 
 	slowed := map[*seat]bool{}
 	for _, s := range c.order {
@@ -37,6 +40,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		short[r] = (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
 	c.relieveDear(now)
+	c.supply.observe(now, readings[CPU], c.demand[CPU], c.Unlisted.Load())
+	c.relieveStarved(now)
 	for _, s := range c.order {
 		short := short
 		if tier := c.tierOf(s.RateCap); tier >= 0 {

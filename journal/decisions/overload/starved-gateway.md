@@ -1,0 +1,68 @@
+# A gateway that loses its CPU refuses at once
+
+## The problem
+
+With 1,400 channels on two gateways and six cores, cut to three cores for 16 s, 6 to 11% of that time's segments became gaps. A gap is paid for in CPU and tickets, and a refusal lets its sender go elsewhere.
+A trace of each of admission's readings showed what kept admitting.
+
+| Cause | What it did |
+|---|---|
+| A harmful delay is borne for 3 s, since it may be a backlog that passes | The first cut came after 4.5 s, when the mean wait was 2 to 4 s |
+| A small cut of newcomers, or a noisy fall in the delay, put the next cut off | One gateway made its first real cut after 9.5 s |
+| A gateway that had not yet cut took every channel that moved to it | One went from 700 channels to 792 as it starved |
+| A limit was dropped once the demand that had been cut was carried calmly | After two cuts, that let every refused channel back in while the shortage went on. Seen only in the simulation |
+
+## The design
+
+A gateway that clears a backlog uses **more** CPU than usual. One that is late, reads its messages late, and gets under 0.85 of what it used while calm, is **starved**. No patience is needed to tell them apart.
+
+- A starved gateway takes no channel from another.
+- It projects its backlog 2.5 s ahead, when a cut would take effect. If that means a mean wait of 3 s, it cuts at once, to nine tenths of what its CPU now pays for. Nobody enters meanwhile.
+- The old cuts, by the delay, then rest for 8 s. They are still needed when the ledger or a worker is the one that starves.
+- A limit is not dropped while the gateway could have under 0.7 of its former CPU.
+
+## Results
+
+One machine, whose other cores were overloaded, with the builds mostly in turn. The squeeze has 11,200 segments.
+Those that **ended in its first 2 s** had begun before it, so no admission can refuse them.
+
+| Build | Gaps that ended in the first 2 s | Later gaps | Gaps, refusals and trims | Pay ratio |
+|---|---|---|---|---|
+| Before | 268; 152; 120; 317 | 970; 482; 851; 901 | 5,698; 6,022; 6,296; 7,612 | 1.09 to 1.12 |
+| A cut in proportion to the CPU | 0; 36; 1 | 0; 32; 170 | 4,582; 6,721; 6,594 | 1.05 to 1.06 |
+| And the wait allows for the slower CPU, so it cuts sooner | 19; 0; 56 | 59; 0; 50 | 6,736; 5,351; 6,025 | 1.05 to 1.06 |
+| And the old cuts rest | 138; 0; 74 | 245; 33; 18 | 6,084; 6,331; 5,895 | 1.05 to 1.07 |
+| And a tenth is left for the backlog, and the limit is kept | 0; 78; 0 | 0; 32; 28 | 6,108; 6,853; 5,436 | 1.05 to 1.06 |
+| **And a pause is not taken for starvation** | 49; 34 | 130; 111 | 6,281; 6,025 | 1.06 |
+
+The first step has nearly all of the gain, and the runs are too noisy to rank the others. **About as many segments are lost as before.** They are now refused, and not bought.
+Half of the CPU carries only two fifths of the channels, since refused senders and their viewers share the machine.
+
+In the unit tests' model of a gateway that has CPU for 1,000 channels, each cell has the worst mean wait, and the segments that were refused.
+
+| Channels, and the CPU that is left | Before | After |
+|---|---|---|
+| 800, a half for 30 s | 3.1 s, 5,051 | 1.8 s, 4,887 |
+| 900, a half | 3.9 s, 6,019 | 1.8 s, 6,511 |
+| 800, a third | 7.1 s, 7,074 | 2.7 s, 7,499 |
+| 900, a fifth | 21 s, 11,045 | **6.9 s**, 11,064 |
+| 800, a half for only 2 s | 1.2 s, 0 | 1.2 s, 0 |
+| For 3 s; for 4 s | 1.8 s, 0; 2.4 s, 0 | 1.7 s, **510**; 1.8 s, **660** |
+
+So the price is that a squeeze of 3 to 5 s now costs refusals, where it cost only late segments.
+
+## Wrong guesses
+
+| Draft | What happened |
+|---|---|
+| Send twice as many away, to clear the backlog, and let half come back after 3 s | They came back into the backlog. Cut to a third of the cores, it made 854 gaps, against 589 before, and 242 with the plain cut. One run each |
+| Cut to exactly what the CPU pays for | In the model the backlog never shrank, so the old cuts took two fifths more |
+| Find the wait from the channels on air | It doubles at a cut, which then called for another, down to the floor of 120 |
+
+A valve that refuses single segments by the backlog was not built. [An earlier one](admission.md) made every channel lose some.
+
+## Open
+
+Segments that are under way when the CPU goes can still become gaps. `TestAGatewayThatLosesMostOfItsCPUMakesNoGaps` is marked. Giving up the segments of channels that have just been sent away might save the others'.
+A virtual machine that books stolen time as the process's own shows no fall in its use, and has only the old cuts.
+In one run before and one after, a fetch timed out after 2 s, which the audit counts against P9.
