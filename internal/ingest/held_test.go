@@ -58,26 +58,44 @@ func TestARetryThatOvertakesItsFirstTryHasThatOnesDeadline(t *testing.T) {
 	}
 }
 
-// An owner that is cut off reports only its newest file. The next owner knows nothing of those before, so it can never list them.
+// loseAPosition has gateway 0 list file 0, and then take two more while it is cut off. It reports only the newest, so position 1 has no file.
+func (n *simNetwork) loseAPosition(background *sync.WaitGroup) {
+	n.callPatience = time.Millisecond
+	n.expectStatus(http.StatusOK, 0, 0)
+	time.Sleep(2 * time.Second)
+	background.Go(func() { n.inflict(outage, 0, 2300*time.Millisecond) })
+	background.Go(func() { n.inflict(cutFromLedger, 0, 20*time.Second) })
+	synctest.Wait()
+	for number := 1; number <= 2; number++ {
+		background.Go(func() { n.expectStatus(http.StatusServiceUnavailable, 0, number) })
+		time.Sleep(1600 * time.Millisecond)
+	}
+}
+
 func TestPositionsThatAnEarlierOwnerNeverReportedHoldNoLaterFileBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newSimNetwork(t, 1)
 		defer n.close()
-		n.callPatience = time.Millisecond
-		n.expectStatus(http.StatusOK, 0, 0)
-		time.Sleep(2 * time.Second)
 		var background sync.WaitGroup
 		defer background.Wait()
-		background.Go(func() { n.inflict(outage, 0, 2300*time.Millisecond) })
-		background.Go(func() { n.inflict(cutFromLedger, 0, 10*time.Second) })
-		synctest.Wait()
-		for number := 1; number <= 2; number++ {
-			background.Go(func() { n.expectStatus(http.StatusServiceUnavailable, 0, number) })
-			time.Sleep(1600 * time.Millisecond)
-		}
+		n.loseAPosition(&background)
 		sent := time.Now()
 		n.expectStatus(http.StatusOK, 1, 2)
 		assert.Less(t, time.Since(sent), time.Second)
 		assert.Equal(t, "LgL", n.listings())
+	})
+}
+
+func TestANewOwnerGivesUpOnlyThePositionsThatHaveNoFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		var background sync.WaitGroup
+		defer background.Wait()
+		n.loseAPosition(&background)
+		background.Go(func() { n.expectStatus(http.StatusOK, 1, 3) })
+		time.Sleep(time.Second)
+		assert.Equal(t, "Lg", n.listings())
+		n.expectStatus(http.StatusOK, 1, 2)
 	})
 }
