@@ -74,9 +74,9 @@ func (v *ffmpegViewer) timePictures(lines *bufio.Scanner) {
 	}
 }
 
-func (v *ffmpegViewer) stop() {
-	_ = v.process.Kill() // It may have quit.
-	<-v.ended
+func (v *ffmpegViewer) stop(t *testing.T) {
+	_ = v.process.Kill() // If it has quit, the next line says so.
+	assert.ErrorContains(t, <-v.ended, "killed", "ffmpeg quit by itself")
 }
 
 func (v *ffmpegViewer) awaitEnd(t *testing.T) {

@@ -41,7 +41,7 @@ func TestFFmpegPlaysALiveRecordingThroughOutagesOfTheRecordersAndTheLedger(t *te
 	recorded := pictureSums(t, saveSoFar(t, n.Gateways[0].URL()+path))
 	for _, viewer := range viewers {
 		eventually(t, "ffmpeg to catch up", func() bool { return len(viewer.ended) > 0 || viewer.decoded.Load() >= int64(len(recorded)) })
-		viewer.stop()
+		viewer.stop(t)
 		require.Equal(t, recorded, viewer.pictures[:min(len(recorded), len(viewer.pictures))], "%s", &viewer.log)
 	}
 	require.NotContains(t, cache.logs(), "temporarily disabled", "live video would lose those gateways too")
