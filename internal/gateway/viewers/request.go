@@ -1,6 +1,7 @@
 package viewers
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strconv"
@@ -10,8 +11,14 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// sendLimit frees the bytes that a viewer who stopped reading would pin.
-const sendLimit = time.Minute
+const (
+	// sendLimit frees the bytes that a viewer who stopped reading would pin.
+	sendLimit = time.Minute
+	// authorisedFor is as long as a blocking reload may wait. A request that takes longer, as in an outage, is authorised again.
+	authorisedFor = 6 * time.Second
+	// reauthoriseLimit bounds that, since the answer is in memory meanwhile.
+	reauthoriseLimit = 6 * time.Second
+)
 
 var (
 	everything = []string{"*"}
@@ -26,10 +33,11 @@ type Request struct {
 	Subject    Subject
 	Arrived    time.Time
 
-	router  *Router
-	w       http.ResponseWriter
-	token   string
-	hadTurn bool
+	router     *Router
+	w          http.ResponseWriter
+	token      string
+	hadTurn    bool
+	authorised time.Time
 }
 
 // An Answer is what a route sends.
@@ -72,10 +80,24 @@ func (r *Request) LimitSending() (cut func()) {
 	return func() { _ = control.SetWriteDeadline(time.Now()) }
 }
 
+// reauthoriseIfLate refuses a viewer who has lost the right to watch while the request waited.
+func (r *Request) reauthoriseIfLate() error {
+	if time.Since(r.authorised) <= authorisedFor {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), reauthoriseLimit)
+	defer cancel()
+	_, err := r.router.Authorise(ctx, r.Subject, r.token)
+	return err
+}
+
 // Send writes an answer. If it returns an error it has written nothing.
 func (r *Request) Send(a Answer) error {
 	if !a.Public && !r.HasToken() {
 		return ErrNoToken
+	}
+	if err := r.reauthoriseIfLate(); err != nil {
+		return err
 	}
 	pieces, size := a.Pieces, 0
 	if pieces == nil {

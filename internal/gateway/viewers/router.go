@@ -93,6 +93,7 @@ func (router *Router) serve(r *Request) error {
 	if err != nil {
 		return err
 	}
+	r.authorised = time.Now()
 	if r.File == checkFile && r.HasToken() {
 		// The cache files its answers under this, since a later channel may have the same paths.
 		r.ResponseHeader().Set("Tombola-Playback-Id", playbackID)
