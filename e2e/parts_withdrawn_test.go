@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
@@ -90,17 +91,19 @@ func (l verdictLosingLink) Send(kind transport.Kind, head canon.Value, payload .
 }
 
 // restartRefereeWithVerdicts has the referee find verdicts on its disk, which no gateway hears.
-func (n *network) restartRefereeWithVerdicts(claims ...proof.Receipt) {
+func (n *network) restartRefereeWithVerdicts(evidence *v1.Evidence, claims ...proof.Receipt) (folder string) {
 	referee, err := identity.Load(n.Referees[0].KeyFile())
 	require.NoError(n.t, err)
 	n.impersonate(n.Referees[0], func(cfg *worker.Config) {
 		cfg.WrapLink = func(_ string, conn *transport.Conn) worker.Link { return verdictLosingLink{conn} }
+		folder = cfg.Dir
 		for _, claim := range claims {
-			kept, err := proto.Marshal(&v1.KeptVerdict{Verdict: canon.Marshal(n.verdictBy(referee, claim)), Evidence: new(v1.Evidence)})
+			kept, err := proto.Marshal(&v1.KeptVerdict{Verdict: canon.Marshal(n.verdictBy(referee, claim)), Evidence: evidence})
 			require.NoError(n.t, err)
 			require.NoError(n.t, os.WriteFile(filepath.Join(cfg.Dir, proof.Sum(canon.Marshal(&claim)).String()+".verdict.v1"), kept, 0o600))
 		}
 	})
+	return folder
 }
 
 func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) {
@@ -124,7 +127,7 @@ func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) 
 	n.tombola("clip", "create", recording.ID, "--start", "0s", "--end", "8s", "--json").into(&clip)
 
 	// There are two workers, so at least one of these makes no conviction.
-	n.restartRefereeWithVerdicts(thirdParts[0], wholes[1], thirdParts[2])
+	n.restartRefereeWithVerdicts(new(v1.Evidence), thirdParts[0], wholes[1], thirdParts[2])
 	v.awaitGone(wholes[0], "--2345 whole")
 	v.awaitGone(wholes[1], "012345 whole")
 	v.awaitGone(wholes[2], "--2345 whole")
@@ -139,6 +142,61 @@ func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) 
 		})
 		require.Contains(t, n.tombola("verify", kept.Playlist).ok(), "4 segments")
 	}
+}
+
+func TestAVerdictReachesARecordingOfABroadcastThatARestoreHasLost(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2, Recorders: 1})
+	b, v := n.lowLatencyBroadcaster("news", n.Gateways[0]), n.viewer("news")
+	n.tombola("channel", "set", "news", "--recording", "automatic").ok()
+	backup := filepath.Join(t.TempDir(), "backup")
+	n.tombola("ledger", "backup", backup).ok()
+	var wholes []proof.Receipt
+	var lastSource []byte
+	for range 2 {
+		a, answer := b.showTwoParts()
+		a.finish()
+		n.requireListed(<-answer)
+		whole, _ := v.receipts(n.Gateways[0], a.Position, 2)
+		wholes, lastSource = append(wholes, whole), canon.Marshal(&a.Source)
+	}
+	recording := n.awaitNewestRecording("news", func(r manage.Recording) bool { return r.Segments == 2 })
+
+	n.restoreAlone(backup)
+	awaitLog(t, n.Gateways[0], 2, "gateway is serving")
+	awaitLog(t, n.Gateways[1], 2, "gateway is serving")
+	n.restartRefereeWithVerdicts(&v1.Evidence{SourceStatement: lastSource}, wholes[1])
+	eventually(t, "the recording to list only the right output", func() bool {
+		_, text := httpGet(t, beside(recording.Playlist, partsRendition+".m3u8"))
+		return strings.Contains(string(text), wholes[0].Output.String()[:8]) && !strings.Contains(string(text), wholes[1].Output.String()[:8])
+	})
+}
+
+func TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "right video is withdrawn") {
+		return
+	}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2})
+	g := n.Gateways[0]
+	b, v := n.lowLatencyBroadcaster("news", g), n.viewer("news")
+	a, answer := b.showTwoParts()
+	a.finish()
+	n.requireListed(<-answer)
+	claim, _ := v.receipts(g, a.Position, 2)
+	cheat, err := identity.Load(n.Workers[0].KeyFile())
+	require.NoError(t, err)
+	claim.Worker, claim.Job.Profile.Name = cheat.Key(), "other"
+	cheat.Sign(n.Network.Key, &claim)
+
+	folder := n.restartRefereeWithVerdicts(new(v1.Evidence), claim)
+	eventually(t, "the ledger to take the verdict", func() bool {
+		kept, _ := filepath.Glob(filepath.Join(folder, "*.verdict.v1"))
+		return len(kept) == 0
+	})
+	httpGet(t, g.PlaylistURL("news")) // The gateway's view is now current.
+	code, _ := httpGet(t, beside(g.PlaylistURL("news"), fmt.Sprintf("%s/%d-%s.ts", partsRendition, a.Position, claim.Output)))
+	require.Equal(t, http.StatusOK, code, "right video is withdrawn")
 }
 
 // receipts returns those of a position's whole rendition and of one of its parts.

@@ -76,8 +76,20 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 	if referee := peerOf(ctx).Name; s.machine.Revoked(proof.RoleReferee, referee) {
 		return nil, money.Refuse(money.Denied, "referee %q is revoked", referee)
 	}
+	var earlierBroadcast uint64
+	if r.Broadcast < s.machine.RestoreEpoch() && money.WasEverRecorded(s.machine.RecordedChannel(receipt.Job.Channel).GetSettings()) {
+		earlierBroadcast = r.Broadcast
+	}
 	wrong := playlist.Withdrawal{Position: receipt.Job.Position, Hash: receipt.Output}
-	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong)
+	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast)
+}
+
+func (s *service) ConfirmWithdrawal(ctx context.Context, r *pb.ConfirmWithdrawalRequest) (*pb.ConfirmWithdrawalResponse, error) {
+	if len(r.Hash) != len(proof.Hash{}) {
+		return nil, money.Refuse(money.Invalid, "a hash has %d bytes, not %d", len(proof.Hash{}), len(r.Hash))
+	}
+	done := playlist.Withdrawal{Position: proof.Position(r.Position), Hash: proof.Hash(r.Hash)}
+	return &pb.ConfirmWithdrawalResponse{}, s.playlists.ConfirmWithdrawal(ctx, r.Channel, playlist.WrongOutput{Withdrawal: done, Broadcast: r.Broadcast})
 }
 
 // heldConvictions returns those for which these workers' bonds are held.

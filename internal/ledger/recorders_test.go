@@ -24,6 +24,7 @@ func TestEachCallAboutRecordingIsOnlyForItsRoles(t *testing.T) {
 		onlyFor("Follow", code(p.Recorders().Follow(n.ctx, &pb.FollowRequest{})), proof.RoleRecorder)
 		onlyFor("ListRecorders", code(p.Recorders().ListRecorders(n.ctx, &pb.ListRecordersRequest{})), proof.RoleGateway, proof.RoleAdmin)
 		onlyFor("GetRetention", code(p.Library().GetRetention(n.ctx, &pb.GetRetentionRequest{})), proof.RoleRecorder)
+		onlyFor("ConfirmWithdrawal", code(p.Library().ConfirmWithdrawal(n.ctx, &pb.ConfirmWithdrawalRequest{})), proof.RoleRecorder)
 		onlyFor("AnnounceRecording", code(p.Library().AnnounceRecording(n.ctx, &pb.AnnounceRecordingRequest{})), proof.RoleRecorder)
 	}
 }

@@ -73,12 +73,12 @@ type channel struct {
 }
 
 // apply takes the channel's part of a feed, and returns the segments that are new.
-func (c *channel) apply(epoch, date uint64, feed *v1.ChannelFeed) (added []*segment, err error) {
+func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment, err error) {
 	var change playlistv1.Change
 	if err := proto.Unmarshal(feed.Change, &change); err != nil {
 		return nil, fmt.Errorf("the feed of channel %q: %w", c.Name, err)
 	}
-	if epoch != c.next.RestoreEpoch || c.clock == 0 {
+	if epoch := whole.RestoreEpoch; epoch != c.next.RestoreEpoch || c.clock == 0 {
 		c.view = view{next: recording.Cursor{RestoreEpoch: epoch}, epochSeen: playlist.Time(feed.Clock)}
 		c.lastListed = c.epochSeen
 	}
@@ -100,7 +100,7 @@ func (c *channel) apply(epoch, date uint64, feed *v1.ChannelFeed) (added []*segm
 			added = append(added, seg)
 		}
 	}
-	c.noteFedWithdrawals(&change, date)
+	c.noteFedWithdrawals(&change, whole)
 	if len(feed.Change) > 0 {
 		if from := proof.Position(change.From); from > c.next.Position {
 			c.seenFrom = from
@@ -213,7 +213,7 @@ func later(a, b time.Time) time.Time {
 
 // finished reports whether there is nothing more to do for the channel. A backup stays for as long as it may have to end the recording.
 func (c *channel) finished() bool {
-	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || c.withdrawals.stillFed || c.repairing || c.clock < c.lastListed.Add(2*grace) {
+	if len(c.queue) > 0 || len(c.withdrawals.pending) > 0 || len(c.withdrawals.fedSince) > 0 || c.repairing || c.clock < c.lastListed.Add(2*grace) {
 		return false
 	}
 	return !c.owned || c.tipIsCurrent() && !isOpen(c.tip)

@@ -41,6 +41,8 @@ type Events interface {
 	Ready(ctx context.Context, id string) error
 	// Gap is for consecutive lost entries. A recording's entries count from 0.
 	Gap(ctx context.Context, id string, first, count uint32) error
+	// Withdrawn says that no recording or clip of the channel has a wrong output any more.
+	Withdrawn(ctx context.Context, channel string, done playlist.WrongOutput) error
 }
 
 // Parts are what a recorder works with.
@@ -120,7 +122,7 @@ func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 	mayLease := standInsHaveStopped(feed.Recorders, r.Identity.Certificate.Name)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
-		added, err := c.apply(feed.RestoreEpoch, r.date, one)
+		added, err := c.apply(feed, one)
 		if err != nil {
 			return err
 		}

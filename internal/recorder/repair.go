@@ -49,6 +49,7 @@ func (r *Recorder) repair(c *channel) {
 			}
 		}
 	}
+	r.confirmWithdrawals(c)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.repairing, c.savedTip = false, tip

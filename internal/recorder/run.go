@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
@@ -184,5 +185,10 @@ func (l ledgerEvents) Ready(ctx context.Context, id string) error { return l.Gap
 
 func (l ledgerEvents) Gap(ctx context.Context, id string, first, count uint32) error {
 	_, err := l.AnnounceRecording(ctx, &v1.AnnounceRecordingRequest{Id: id, FirstLost: first, Lost: count})
+	return err
+}
+
+func (l ledgerEvents) Withdrawn(ctx context.Context, channel string, done playlist.WrongOutput) error {
+	_, err := l.ConfirmWithdrawal(ctx, &v1.ConfirmWithdrawalRequest{Channel: channel, Position: uint64(done.Position), Hash: done.Hash[:], Broadcast: done.Broadcast})
 	return err
 }

@@ -1,6 +1,8 @@
 package recorder
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"slices"
@@ -10,13 +12,18 @@ import (
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/proof"
 )
 
-// A feed names a withdrawal only for an hour. So until the store has it, each recorder keeps it on its disk.
+// A feed names a wrong output until some recorder confirms that it is withdrawn. Until the store has that, each keeps it on its disk too.
 
-const withdrawalsFile = "withdrawals"
+const (
+	withdrawalsFile = "withdrawals"
+	// confirmAfter leaves the other recorders time to hear of it. One that is away may have the segment on its disk.
+	confirmAfter = time.Hour
+)
 
 // withdrawals are those that a recorder has heard of for one channel.
 type withdrawals struct {
@@ -24,8 +31,8 @@ type withdrawals struct {
 	pending []recording.Withdrawal
 	// known has those that are done too, without their dates.
 	known map[recording.Withdrawal]bool
-	// stillFed says that the last feed had some. If the channel were forgotten, the next would have them all done again.
-	stillFed bool
+	// fedSince has those of the last feed, and the group's clock when each was first fed.
+	fedSince map[playlist.WrongOutput]playlist.Time
 }
 
 func (c *channel) noteWithdrawal(w recording.Withdrawal) {
@@ -36,17 +43,72 @@ func (c *channel) noteWithdrawal(w recording.Withdrawal) {
 	}
 }
 
-// noteFedWithdrawals takes those of a feed with this date.
-func (c *channel) noteFedWithdrawals(change *playlistv1.Change, date uint64) {
-	c.withdrawals.stillFed = len(change.Withdrawals) > 0
+// noteFedWithdrawals takes the wrong outputs in a channel's part of a feed. Positions are used again after a restore, and a broadcast
+// may go on through one. So each is withdrawn in every epoch since its broadcast began, and in none before.
+func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
+	lastFed := c.withdrawals.fedSince
+	if c.withdrawals.fedSince = nil; len(change.Withdrawals) == 0 {
+		return
+	}
+	c.withdrawals.fedSince = map[playlist.WrongOutput]playlist.Time{}
 	for _, fed := range change.Withdrawals {
-		w := recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: proof.Position(fed.Position)}, Hash: proof.Hash(fed.Hash)}
+		wrong := playlist.WrongOutputOf(fed)
+		c.withdrawals.fedSince[wrong] = cmp.Or(lastFed[wrong], c.clock)
+		for _, epoch := range earlierEpochsSince(wrong.Broadcast, feed) {
+			c.noteWithdrawal(withdrawalIn(epoch, wrong))
+		}
+		if isListed := fed.Position < change.From+uint64(len(change.Entries)); !isListed {
+			continue
+		}
+		w := withdrawalIn(feed.RestoreEpoch, wrong)
 		if fed.Position >= change.Oldest {
 			// A playlist keeps an entry for under a minute, but longer while its encoder is away or the ledger is down.
-			w.ListedAfter = date - min(date, uint64(time.Hour.Milliseconds()))
+			w.ListedAfter = uint64(max(feed.UnixMs-time.Hour.Milliseconds(), 0))
 		}
 		c.noteWithdrawal(w)
 	}
+}
+
+// earlierEpochsSince returns those that ended after a broadcast began. An epoch's broadcasts are numbered from its own value on.
+func earlierEpochsSince(broadcast uint64, feed *v1.Feed) []uint64 {
+	if broadcast >= feed.RestoreEpoch {
+		return nil
+	}
+	epochs := feed.EarlierEpochs
+	for len(epochs) > 1 && epochs[1] <= broadcast {
+		epochs = epochs[1:]
+	}
+	return epochs
+}
+
+func withdrawalIn(epoch uint64, wrong playlist.WrongOutput) recording.Withdrawal {
+	return recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: epoch, Position: wrong.Position}, Hash: wrong.Hash}
+}
+
+// confirmWithdrawals lets the ledger forget those that are done. If it fails, the next repair tries again.
+func (r *Recorder) confirmWithdrawals(c *channel) {
+	ctx, cancel := context.WithTimeout(r.life, callLimit)
+	defer cancel()
+	for _, done := range r.withdrawalsToConfirm(c) {
+		if err := r.Events.Withdrawn(ctx, c.Name, done); err != nil {
+			slog.Debug("a withdrawal has yet to be confirmed", "channel", c.Name, "error", err)
+			return
+		}
+	}
+}
+
+func (r *Recorder) withdrawalsToConfirm(c *channel) (done []playlist.WrongOutput) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(c.withdrawals.pending) > 0 {
+		return nil
+	}
+	for wrong, since := range c.withdrawals.fedSince {
+		if since.Add(confirmAfter) <= c.clock {
+			done = append(done, wrong)
+		}
+	}
+	return done
 }
 
 // noteEncodedWithdrawals takes those of a file, or of another recorder.

@@ -12,8 +12,8 @@ import (
 
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -167,9 +167,6 @@ func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
 }
 
 func TestAVerdictAfterARestoreReachesWhatWasRecordedBeforeIt(t *testing.T) {
-	if knownbug.Fails(t, "the recording keeps the wrong video") {
-		return
-	}
 	inWorld(t, 2, func(t *testing.T, w *world) {
 		w.broadcast("a", time.Minute)
 		time.Sleep(5 * time.Minute)
@@ -182,5 +179,65 @@ func TestAVerdictAfterARestoreReachesWhatWasRecordedBeforeIt(t *testing.T) {
 		})
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, []proof.Withdrawn{{Entry: 3, Rendition: "720p"}}, w.recordings("a")[0].Manifest.Withdrawn, "the recording keeps the wrong video")
+	})
+}
+
+func (r *run) Withdrawn(_ context.Context, name string, done playlist.WrongOutput) error {
+	return r.announce(func() {
+		c := r.w.channel(name)
+		c.lateWithdrawals = slices.DeleteFunc(c.lateWithdrawals, func(m *playlistv1.Withdrawal) bool { return playlist.WrongOutputOf(m) == done })
+	})
+}
+
+// refute feeds a verdict on some broadcast of channel "a", for an output like a recorded entry's top rendition.
+func (w *world) refute(broadcast uint64, like recording.Entry) {
+	w.with(func() {
+		c := w.channel("a")
+		c.lateWithdrawals = append(c.lateWithdrawals, &playlistv1.Withdrawal{Position: uint64(like.Position), Hash: like.Listing.Renditions[0].Hash[:], Broadcast: broadcast})
+	})
+}
+
+func TestAVerdictOnACopyOfVideoFromBeforeARestoreLeavesTheOriginal(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		var broadcasts []uint64
+		for range 3 {
+			w.broadcast("a", 30*time.Second)
+			w.with(func() { broadcasts = append(broadcasts, w.channel("a").broadcast) })
+			time.Sleep(5 * time.Minute)
+			w.stopLedger()
+			w.restore(6 * time.Minute)
+			w.startLedger()
+			time.Sleep(5 * time.Second)
+		}
+		before := w.recordings("a")
+		w.refute(broadcasts[1], before[0].entries[3])
+		w.refute(broadcasts[1], before[1].entries[4])
+		w.refute(w.epoch, before[2].entries[5])
+		time.Sleep(time.Minute)
+		after := w.recordings("a")
+		require.Empty(t, after[0].Manifest.Withdrawn)
+		require.Equal(t, []proof.Withdrawn{{Entry: 4, Rendition: "720p"}}, after[1].Manifest.Withdrawn)
+		require.Empty(t, after[2].Manifest.Withdrawn)
+		for _, n := range w.nodes {
+			require.False(t, n.Progress()[0].HasWithdrawals, "none waits for a position that may never come again")
+		}
+	})
+}
+
+func TestAWithdrawalIsConfirmedOnlyOnceTheStoreHasIt(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		w.broadcast("a", 30*time.Second)
+		time.Sleep(5 * time.Minute)
+		wrong := w.recordings("a")[0].entries[3]
+		w.store.set(storeFault{down: true})
+		w.refute(1, wrong)
+		time.Sleep(70 * time.Minute)
+		require.Equal(t, []string{"a"}, w.Active())
+
+		w.store.set(storeFault{})
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, []proof.Withdrawn{{Entry: 3, Rendition: "720p"}}, w.recordings("a")[0].Manifest.Withdrawn)
+		require.Empty(t, w.Active())
+		require.Empty(t, w.nodes[0].Progress(), "the channel is forgotten")
 	})
 }

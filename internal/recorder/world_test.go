@@ -38,10 +38,11 @@ type world struct {
 
 	mu sync.Mutex
 	// The groups' clock is the time since born. It stands at stopped while the ledger is down.
-	born     time.Time
-	stopped  playlist.Time
-	epoch    uint64
-	channels map[string]*channel
+	born          time.Time
+	stopped       playlist.Time
+	epoch         uint64
+	earlierEpochs []uint64
+	channels      map[string]*channel
 	// runs has each recorder's newest process, which may have ended.
 	runs map[string]*run
 	// rosters has nil for a ledger node that is down.
@@ -135,6 +136,7 @@ func (w *world) startLedger() {
 // restore takes a stopped ledger back by that long. The gateways start afresh.
 func (w *world) restore(back time.Duration) {
 	w.with(func() {
+		w.earlierEpochs = append(w.earlierEpochs, w.epoch)
 		w.epoch, w.stopped = uint64(time.Now().UnixMilli()), w.stopped-playlist.Time(back.Milliseconds())
 		for _, c := range w.channels {
 			for len(c.playlist) > 0 && c.playlist[len(c.playlist)-1].Until-window > w.stopped {
@@ -263,7 +265,7 @@ func (w *world) Date() int64 { return time.Now().UnixMilli() }
 func (w *world) RecorderFeed() (*v1.Feed, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return &v1.Feed{RestoreEpoch: w.epoch}, nil
+	return &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}, nil
 }
 
 func (w *world) RecordedChannel(name string) *v1.Channel {

@@ -103,7 +103,7 @@ func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFil
 		delete(w.unfiled, verdict)
 		w.mu.Unlock()
 		withdrawn := make(chan bool, 1)
-		go func() { withdrawn <- w.withdrawOutput(&verdict.Claim) }()
+		go func() { withdrawn <- w.withdrawOutput(&verdict.Claim, evidence.SourceStatement) }()
 		// A worker that is banned already has a conviction for another job.
 		if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
 			evidence.Conviction = conviction.Id
@@ -174,12 +174,16 @@ func (w *worker) file(verdict *work.Verdict) (conviction *pb.Conviction) {
 }
 
 // withdrawOutput is for every verdict, since only the ledger knows whether the output was shown in parts.
-func (w *worker) withdrawOutput(claim *proof.Receipt) (answered bool) {
+func (w *worker) withdrawOutput(claim *proof.Receipt, sourceStatement []byte) (answered bool) {
+	request := &pb.WithdrawOutputRequest{Receipt: canon.Marshal(claim)}
+	if source, _, ok := proof.ParseInput(w.network.Key, &claim.Job, sourceStatement); ok {
+		request.Broadcast = source.Broadcast
+	}
 	c := w.caseOf(claim.Worker)
 	c.withdrawing.Lock()
 	defer c.withdrawing.Unlock()
 	return w.askLedger("withdraw a wrong output", claim.Worker, func(ctx context.Context) error {
-		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{Receipt: canon.Marshal(claim)})
+		_, err := w.ledger.WithdrawOutput(ctx, request)
 		return err
 	})
 }

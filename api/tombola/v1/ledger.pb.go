@@ -1861,7 +1861,9 @@ func (x *ConvictRequest) GetRefereeCertificate() []byte {
 type WithdrawOutputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The worker's Receipt statement.
-	Receipt       []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// The number of its source's broadcast.
+	Broadcast     uint64 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1901,6 +1903,13 @@ func (x *WithdrawOutputRequest) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *WithdrawOutputRequest) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
 }
 
 type WithdrawOutputResponse struct {
@@ -6104,9 +6113,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
-	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"1\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"O\n" +
 	"\x15WithdrawOutputRequest\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"\x18\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1c\n" +
+	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\"\x18\n" +
 	"\x16WithdrawOutputResponse\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +

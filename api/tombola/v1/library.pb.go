@@ -290,6 +290,111 @@ func (*AnnounceRecordingResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_library_proto_rawDescGZIP(), []int{3}
 }
 
+// All but the channel is as in the feed's Withdrawal.
+type ConfirmWithdrawalRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Broadcast     uint64                 `protobuf:"varint,4,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmWithdrawalRequest) Reset() {
+	*x = ConfirmWithdrawalRequest{}
+	mi := &file_tombola_v1_library_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmWithdrawalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmWithdrawalRequest) ProtoMessage() {}
+
+func (x *ConfirmWithdrawalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmWithdrawalRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmWithdrawalRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ConfirmWithdrawalRequest) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *ConfirmWithdrawalRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ConfirmWithdrawalRequest) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *ConfirmWithdrawalRequest) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
+type ConfirmWithdrawalResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmWithdrawalResponse) Reset() {
+	*x = ConfirmWithdrawalResponse{}
+	mi := &file_tombola_v1_library_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmWithdrawalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmWithdrawalResponse) ProtoMessage() {}
+
+func (x *ConfirmWithdrawalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_library_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmWithdrawalResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmWithdrawalResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_library_proto_rawDescGZIP(), []int{5}
+}
+
 var File_tombola_v1_library_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_library_proto_rawDesc = "" +
@@ -314,10 +419,17 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\n" +
 	"first_lost\x18\x02 \x01(\rR\tfirstLost\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\rR\x04lost\"\x1b\n" +
-	"\x19AnnounceRecordingResponse2\xc5\x01\n" +
+	"\x19AnnounceRecordingResponse\"\x82\x01\n" +
+	"\x18ConfirmWithdrawalRequest\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
+	"\tbroadcast\x18\x04 \x01(\x04R\tbroadcast\"\x1b\n" +
+	"\x19ConfirmWithdrawalResponse2\xa7\x02\n" +
 	"\x0eLibraryService\x12Q\n" +
 	"\fGetRetention\x12\x1f.tombola.v1.GetRetentionRequest\x1a .tombola.v1.GetRetentionResponse\x12`\n" +
-	"\x11AnnounceRecording\x12$.tombola.v1.AnnounceRecordingRequest\x1a%.tombola.v1.AnnounceRecordingResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x11AnnounceRecording\x12$.tombola.v1.AnnounceRecordingRequest\x1a%.tombola.v1.AnnounceRecordingResponse\x12`\n" +
+	"\x11ConfirmWithdrawal\x12$.tombola.v1.ConfirmWithdrawalRequest\x1a%.tombola.v1.ConfirmWithdrawalResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_library_proto_rawDescOnce sync.Once
@@ -332,22 +444,26 @@ func file_tombola_v1_library_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_library_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tombola_v1_library_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tombola_v1_library_proto_goTypes = []any{
 	(GetRetentionResponse_State)(0),   // 0: tombola.v1.GetRetentionResponse.State
 	(*GetRetentionRequest)(nil),       // 1: tombola.v1.GetRetentionRequest
 	(*GetRetentionResponse)(nil),      // 2: tombola.v1.GetRetentionResponse
 	(*AnnounceRecordingRequest)(nil),  // 3: tombola.v1.AnnounceRecordingRequest
 	(*AnnounceRecordingResponse)(nil), // 4: tombola.v1.AnnounceRecordingResponse
+	(*ConfirmWithdrawalRequest)(nil),  // 5: tombola.v1.ConfirmWithdrawalRequest
+	(*ConfirmWithdrawalResponse)(nil), // 6: tombola.v1.ConfirmWithdrawalResponse
 }
 var file_tombola_v1_library_proto_depIdxs = []int32{
 	0, // 0: tombola.v1.GetRetentionResponse.state:type_name -> tombola.v1.GetRetentionResponse.State
 	1, // 1: tombola.v1.LibraryService.GetRetention:input_type -> tombola.v1.GetRetentionRequest
 	3, // 2: tombola.v1.LibraryService.AnnounceRecording:input_type -> tombola.v1.AnnounceRecordingRequest
-	2, // 3: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
-	4, // 4: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
+	5, // 3: tombola.v1.LibraryService.ConfirmWithdrawal:input_type -> tombola.v1.ConfirmWithdrawalRequest
+	2, // 4: tombola.v1.LibraryService.GetRetention:output_type -> tombola.v1.GetRetentionResponse
+	4, // 5: tombola.v1.LibraryService.AnnounceRecording:output_type -> tombola.v1.AnnounceRecordingResponse
+	6, // 6: tombola.v1.LibraryService.ConfirmWithdrawal:output_type -> tombola.v1.ConfirmWithdrawalResponse
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -364,7 +480,7 @@ func file_tombola_v1_library_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_library_proto_rawDesc), len(file_tombola_v1_library_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

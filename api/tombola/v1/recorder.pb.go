@@ -593,7 +593,9 @@ type Feed struct {
 	// Those in the request's progress, and the recorder's share of those that are recorded and have been on air lately.
 	Channels []*ChannelFeed `protobuf:"bytes,5,rep,name=channels,proto3" json:"channels,omitempty"`
 	// The ledger's date.
-	UnixMs        int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,6,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The values that restore_epoch has had before, oldest first.
+	EarlierEpochs []uint64 `protobuf:"varint,7,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,13 @@ func (x *Feed) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Feed) GetEarlierEpochs() []uint64 {
+	if x != nil {
+		return x.EarlierEpochs
+	}
+	return nil
 }
 
 // Times are ms on the clock of the channel's playlist group.
@@ -958,14 +967,15 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
 	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\x12,\n" +
-	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\x8c\x02\n" +
+	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xb3\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\arevoked\x18\x03 \x03(\v2\x12.tombola.v1.HolderR\arevoked\x122\n" +
 	"\trecorders\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x123\n" +
 	"\bchannels\x18\x05 \x03(\v2\x17.tombola.v1.ChannelFeedR\bchannels\x12\x17\n" +
-	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\"\xb6\x04\n" +
+	"\aunix_ms\x18\x06 \x01(\x03R\x06unixMs\x12%\n" +
+	"\x0eearlier_epochs\x18\a \x03(\x04R\rearlierEpochs\"\xb6\x04\n" +
 	"\vChannelFeed\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x120\n" +
 	"\x04duty\x18\x02 \x01(\x0e2\x1c.tombola.v1.ChannelFeed.DutyR\x04duty\x12\x14\n" +

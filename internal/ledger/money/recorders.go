@@ -10,10 +10,28 @@ import (
 func (m *Machine) RecorderFeed() (*pb.Feed, error) {
 	return read(m, func() (*pb.Feed, error) {
 		return &pb.Feed{
-			RestoreEpoch: uint64(max(m.lineage.Present.RestoredUnixMs, 0)),
-			Gateways:     m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Revoked: m.allRevoked(),
+			RestoreEpoch: restoreEpochOf(m.lineage.Present), EarlierEpochs: m.earlierEpochs(),
+			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Revoked: m.allRevoked(),
 		}, nil
 	})
+}
+
+// RestoreEpoch returns the date of the last restore, in Unix ms, or 0. Broadcasts that began before it have lower numbers.
+func (m *Machine) RestoreEpoch() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return restoreEpochOf(m.lineage.Present)
+}
+
+func restoreEpochOf(life *pb.Life) uint64 { return uint64(max(life.GetRestoredUnixMs(), 0)) }
+
+func (s *state) earlierEpochs() []uint64 {
+	epochs := []uint64{0}
+	for _, life := range s.lives() {
+		epochs = append(epochs, restoreEpochOf(life))
+	}
+	epochs = slices.Compact(epochs) // An upgrade begins a life, but no epoch.
+	return epochs[:len(epochs)-1]
 }
 
 // RecordedChannel returns a channel's record, which must not be changed, or nil unless it has a setting for recording.

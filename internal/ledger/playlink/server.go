@@ -314,6 +314,8 @@ func (s *Server) command(l *gatewayLink, g *hosted, r ref) error {
 	switch {
 	case cmd.GetBar() != nil || cmd.GetForget() != nil:
 		return errors.New("only a ledger node may bar or forget a channel")
+	case cmd.GetConfirmWithdrawal() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0:
+		return errors.New("only a ledger node may confirm a withdrawal, or make one from before a restore")
 	case cmd.GetTold() != nil:
 		return errors.New("only a restore may say what the webhook was told")
 	case cmd.Channel != "" && groupOf(cmd.Channel, len(s.groups)) != int(r.Group):

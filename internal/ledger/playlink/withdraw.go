@@ -10,19 +10,37 @@ import (
 )
 
 // Withdraw returns once a channel's group knows that an output is wrong, or need not know. It fails on a node that does not lead that group.
-func (s *Server) Withdraw(ctx context.Context, channel string, wrong playlist.Withdrawal) error {
+// earlierBroadcast is as in the command.
+func (s *Server) Withdraw(ctx context.Context, channel string, wrong playlist.Withdrawal, earlierBroadcast uint64) error {
+	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), Hashes: [][]byte{wrong.Hash[:]}, EarlierBroadcast: earlierBroadcast}
+	cmd := &pb.Command{Channel: channel, Op: &pb.Command_Withdraw{Withdraw: withdraw}}
+	return s.commitIfOwed(ctx, cmd, func(m *playlist.Machine) bool { return m.OwesWithdrawal(channel, wrong, earlierBroadcast) })
+}
+
+// ConfirmWithdrawal returns once the group has forgotten a wrong output. It fails as Withdraw does.
+func (s *Server) ConfirmWithdrawal(ctx context.Context, channel string, done playlist.WrongOutput) error {
+	cmd := &pb.Command{Channel: channel, Op: &pb.Command_ConfirmWithdrawal{ConfirmWithdrawal: done.Proto()}}
+	return s.commitIfOwed(ctx, cmd, func(m *playlist.Machine) bool { return m.HasWrongOutput(channel, done) })
+}
+
+// commitIfOwed returns once the command is no longer owed.
+func (s *Server) commitIfOwed(ctx context.Context, cmd *pb.Command, owedTo func(*playlist.Machine) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	g := s.groups[groupOf(channel, len(s.groups))]
-	// A replica that is behind may not know that the channel has shown parts.
-	if err := s.awaitCurrent(ctx, g); err != nil || !g.owesWithdrawal(channel, wrong) {
+	g := s.groups[groupOf(cmd.Channel, len(s.groups))]
+	owed := func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return owedTo(g.machine)
+	}
+	// A replica that is behind may not know that it is owed.
+	if err := s.awaitCurrent(ctx, g); err != nil || !owed() {
 		return err
 	}
-	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), Hashes: [][]byte{wrong.Hash[:]}}
-	g.proposer.submit(caller{}, &pb.Command{Channel: channel, Op: &pb.Command_Withdraw{Withdraw: withdraw}})
-	for g.owesWithdrawal(channel, wrong) {
+	g.proposer.submit(caller{}, cmd)
+	for owed() {
 		if !pace.Sleep(ctx, commitPoll) {
-			return errors.New("the playlist group has not committed the withdrawal")
+			return errors.New("the playlist group has not committed the change")
 		}
 	}
 	return nil
@@ -38,10 +56,4 @@ func (s *Server) awaitCurrent(ctx context.Context, g *hosted) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-func (g *hosted) owesWithdrawal(channel string, wrong playlist.Withdrawal) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.machine.OwesWithdrawal(channel, wrong)
 }

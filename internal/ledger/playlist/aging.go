@@ -82,7 +82,7 @@ func (ch *channel) nextDue(version uint32) Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}
-	due = min(due, ch.uploadLog.expires(), ch.fatesExpire(), ch.wrongOutputsExpire())
+	due = min(due, ch.uploadLog.expires(), ch.fatesExpire())
 	if ch.announced == announcedOnAir {
 		due = min(due, ch.heard.Add(OffAir))
 	}
@@ -110,7 +110,6 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	ch.uploadLog.expire(now)
 	ch.expireFates(now)
 	ch.expireLeases(now)
-	ch.expireWrongOutputs(now)
 	overdue := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		if overdue = overdue || ch.pending[i].due() <= now; overdue {

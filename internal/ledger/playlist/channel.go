@@ -59,7 +59,7 @@ type channel struct {
 	old       oldChannel
 
 	// wrongOutputs is oldest first, and is never changed in place.
-	wrongOutputs []wrongOutput
+	wrongOutputs []WrongOutput
 	// partsEnd follows the last position that has shown a part. It is 0 if none has.
 	partsEnd proof.Position
 

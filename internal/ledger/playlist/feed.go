@@ -3,13 +3,19 @@ package playlist
 import (
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// AppendActive appends the channels that are on air, or still have entries.
+// AppendActive appends the channels that are on air, or still have entries or wrong outputs.
 func (m *Machine) AppendActive(names []string) []string {
 	for _, ch := range m.timerHeap {
 		names = append(names, ch.name)
+	}
+	for _, ch := range m.withWrongOutputs {
+		if ch.place == 0 {
+			names = append(names, ch.name)
+		}
 	}
 	return names
 }
@@ -27,7 +33,7 @@ func (m *Machine) AppendHeard(names []string, within time.Duration) []string {
 // A Feed is what one who follows a channel's listings needs.
 type Feed struct {
 	Now Time
-	// Change is nil if the channel has never broadcast. It has no parts, and its withdrawals are the channel's wrongOutputs.
+	// Change is nil if the channel has never broadcast, and has no wrong outputs. It has no parts, and its withdrawals are those outputs.
 	Change []byte
 	// Lifetime is how long before its Until an entry was listed.
 	Lifetime Time
@@ -42,10 +48,14 @@ type Feed struct {
 // Feed is for a follower that has every position before next.
 func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	ch := m.channels[channel]
-	if !ch.hasBroadcast() {
+	if !ch.hasBroadcast() && m.withWrongOutputs[channel] == nil {
 		return Feed{Now: m.now}
 	}
 	shown := ch.shown
-	shown.withdrawals = convert(ch.wrongOutputs, func(w wrongOutput) Withdrawal { return w.Withdrawal })
-	return Feed{m.now, shown.encode(Cursor{Position: next}, nil), ch.lifetime, ch.broadcast.Next, ch.heard, len(shown.withdrawals) > 0}
+	shown.withdrawals = nil
+	change := shown.encode(Cursor{Position: next}, nil)
+	if len(ch.wrongOutputs) > 0 {
+		change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto)})
+	}
+	return Feed{m.now, change, ch.lifetime, ch.broadcast.Next, ch.heard, len(ch.wrongOutputs) > 0}
 }

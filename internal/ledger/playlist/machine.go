@@ -19,10 +19,14 @@ type Machine struct {
 	outbox     outbox
 	// date is that of the last batch, in Unix ms.
 	date uint64
+	// withWrongOutputs has the channels that have some.
+	withWrongOutputs map[string]*channel
 }
 
 // NewMachine returns a group with no channels, at time zero.
-func NewMachine() *Machine { return &Machine{version: version5, channels: map[string]*channel{}} }
+func NewMachine() *Machine {
+	return &Machine{version: version5, channels: map[string]*channel{}, withWrongOutputs: map[string]*channel{}}
+}
 
 // An Outcome is what applying a batch did.
 type Outcome struct {
@@ -120,12 +124,14 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		m.announceAll(out)
 	case *pb.Command_Forget:
 		m.forget(cmd.Channel, op.Forget.Ends)
+	case *pb.Command_ConfirmWithdrawal:
+		m.confirmWithdrawal(cmd.Channel, WrongOutputOf(op.ConfirmWithdrawal))
 	case *pb.Command_Report:
 		m.report(cmd.Channel, reportOf(op.Report))
 	case *pb.Command_Told:
 		m.catchUp(toldOf(cmd.Channel, op.Told.Broadcast, Turn(op.Told.Turn), op.Told.Times), out)
 	default:
-		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetUploadClaim() != nil
+		mayBeNew := cmd.GetStart() != nil || cmd.GetBar() != nil || cmd.GetUploadClaim() != nil || cmd.GetWithdraw().GetEarlierBroadcast() != 0
 		ch, refusal := m.channel(cmd.Channel, mayBeNew)
 		if refusal != 0 {
 			return Result{Refusal: refusal}
@@ -175,7 +181,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_Bar:
 		return m.bar(ch, barOf(op.Bar))
 	case *pb.Command_Withdraw:
-		return ch.withdraw(m.now, op.Withdraw, out)
+		return ch.withdraw(op.Withdraw, out)
 	case *pb.Command_UploadClaim:
 		return Result{Uploads: ch.claimUploads(m.now, op.UploadClaim, cmd.Clock)}
 	}
@@ -208,7 +214,7 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 	return r
 }
 
-// hasBroadcast is false for a channel that is unknown, or has only a bar or an owner of its uploads.
+// hasBroadcast is false for a channel that is unknown, or has only a bar, an owner of its uploads or wrong outputs.
 func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number > 0 }
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
@@ -218,5 +224,6 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 	}
 	m.forgetSeen(ch)
 	m.noteSilence(ch)
+	m.indexWrongOutputs(ch)
 	m.timerHeap.schedule(ch, m.version)
 }

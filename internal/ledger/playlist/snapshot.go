@@ -73,6 +73,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	}
 	for _, ch := range restored.channels {
 		restored.timerHeap.schedule(ch, restored.version)
+		restored.indexWrongOutputs(ch)
 	}
 	*m = *restored
 	return nil
@@ -138,7 +139,7 @@ func (ch *channel) proto() *pb.Channel {
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
-		WrongOutputs: convert(ch.wrongOutputs, wrongOutput.proto), PartsEnd: uint64(ch.partsEnd),
+		WrongOutputs: convert(ch.wrongOutputs, WrongOutput.saved), PartsEnd: uint64(ch.partsEnd),
 	}
 }
 
@@ -153,7 +154,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
-		wrongOutputs: convert(m.WrongOutputs, wrongOutputOf), partsEnd: proof.Position(m.PartsEnd),
+		wrongOutputs: convert(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd),
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {

@@ -1,8 +1,8 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -16,8 +16,6 @@ const (
 	MaxWithdrawn = proof.MaxRenditions * (proof.MaxParts + 1)
 	// maxWithdrawals bounds those that a channel keeps. The oldest are dropped.
 	maxWithdrawals = 4096
-	// wrongOutputsKeptFor is how long recorders have to hear of a wrong output, from the time that the group does.
-	wrongOutputsKeptFor = time.Hour
 )
 
 // A Withdrawal names a listed rendition, or a part's media, that must no longer be served.
@@ -35,17 +33,28 @@ func validWithdraw(m *pb.Withdraw) bool {
 	return len(m.Hashes) <= MaxWithdrawn && !slices.ContainsFunc(m.Hashes, func(hash []byte) bool { return !validDigest(hash) })
 }
 
-// A wrongOutput is one that a Withdraw has named. It is kept even if its entry is forgotten, since a recording may have it.
-type wrongOutput struct {
+// A WrongOutput is one that a Withdraw has named. A recording may have it, so it is kept until a recorder confirms that none does.
+type WrongOutput struct {
 	Withdrawal
-	until Time
+	// Broadcast tells it from what had its position before a restore, since broadcasts are numbered from the date of the last one.
+	// It is the number of its own broadcast, or of a later one.
+	Broadcast uint64
 }
 
-// OwesWithdrawal reports whether the group has yet to be told of an output that a referee found wrong.
-// Nothing is owed for a position that came after the channel's last parts.
-func (m *Machine) OwesWithdrawal(channel string, w Withdrawal) bool {
+// OwesWithdrawal reports whether the group has yet to be told of an output that a referee found wrong. earlierBroadcast is as in a Withdraw.
+// Without one, nothing is owed for a position that came after the channel's last parts.
+func (m *Machine) OwesWithdrawal(channel string, w Withdrawal, earlierBroadcast uint64) bool {
 	ch := m.channels[channel]
-	return ch.hasBroadcast() && w.Position < ch.next() && ch.mayHaveParts(w.Position) && !ch.knowsWrong(w)
+	if earlierBroadcast != 0 {
+		return !m.HasWrongOutput(channel, WrongOutput{w, earlierBroadcast})
+	}
+	return ch.hasBroadcast() && w.Position < ch.next() && ch.mayHaveParts(w.Position) && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
+}
+
+// HasWrongOutput reports whether one waits for a recorder.
+func (m *Machine) HasWrongOutput(channel string, wrong WrongOutput) bool {
+	ch := m.channels[channel]
+	return ch != nil && slices.Contains(ch.wrongOutputs, wrong)
 }
 
 func (ch *channel) mayHaveParts(position proof.Position) bool {
@@ -55,22 +64,20 @@ func (ch *channel) mayHaveParts(position proof.Position) bool {
 	return ch.partsEnd > 0 && position <= ch.partsEnd // The first part of that one may be on its way.
 }
 
-func (ch *channel) knowsWrong(w Withdrawal) bool {
-	return slices.ContainsFunc(ch.wrongOutputs, func(known wrongOutput) bool { return known.Withdrawal == w })
-}
-
 // withdraw runs Withdraw.
-func (ch *channel) withdraw(now Time, cmd *pb.Withdraw, out *Outcome) Result {
+func (ch *channel) withdraw(cmd *pb.Withdraw, out *Outcome) Result {
 	position := proof.Position(cmd.Position)
-	if position >= ch.next() || position < ch.shown.oldest() && !ch.mayHaveParts(position) {
+	mayBeShown := position < ch.next() && (position >= ch.shown.oldest() || ch.mayHaveParts(position))
+	if !mayBeShown && cmd.EarlierBroadcast == 0 {
 		return Result{Refusal: ErrTooLate}
 	}
 	for _, hash := range cmd.Hashes {
-		if w := (Withdrawal{position, hashOf(hash)}); !ch.knowsWrong(w) {
-			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrongOutput{w, now.Add(wrongOutputsKeptFor)})
+		wrong := WrongOutput{Withdrawal{position, hashOf(hash)}, cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
+		if !slices.Contains(ch.wrongOutputs, wrong) {
+			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
 		}
 	}
-	if ch.withdrawSpoiled(position, position) {
+	if mayBeShown && ch.withdrawSpoiled(position, position) {
 		ch.shown.revision++
 		out.Changed = append(out.Changed, ch.name)
 	}
@@ -98,19 +105,22 @@ func (ch *channel) withdrawSpoiled(first, last proof.Position) (changed bool) {
 	return changed
 }
 
-func (ch *channel) wrongOutputsExpire() Time {
-	if len(ch.wrongOutputs) == 0 {
-		return never
+// confirmWithdrawal runs ConfirmWithdrawal.
+func (m *Machine) confirmWithdrawal(channel string, done WrongOutput) {
+	if !m.HasWrongOutput(channel, done) {
+		return
 	}
-	return ch.wrongOutputs[0].until
+	ch := m.channels[channel]
+	i := slices.Index(ch.wrongOutputs, done)
+	ch.wrongOutputs = slices.Concat(ch.wrongOutputs[:i], ch.wrongOutputs[i+1:])
+	m.indexWrongOutputs(ch)
 }
 
-func (ch *channel) expireWrongOutputs(now Time) {
-	for ch.wrongOutputsExpire() <= now {
-		ch.wrongOutputs = ch.wrongOutputs[1:]
-	}
-	if len(ch.wrongOutputs) == 0 {
-		ch.wrongOutputs = nil // An idle channel keeps no array.
+func (m *Machine) indexWrongOutputs(ch *channel) {
+	if len(ch.wrongOutputs) > 0 {
+		m.withWrongOutputs[ch.name] = ch
+	} else {
+		delete(m.withWrongOutputs, ch.name)
 	}
 }
 
@@ -129,10 +139,16 @@ func withdrawalOf(m *pb.Withdrawal) Withdrawal {
 	return Withdrawal{proof.Position(m.GetPosition()), hashOf(m.GetHash())}
 }
 
-func (w wrongOutput) proto() *pb.WrongOutput {
-	return &pb.WrongOutput{Withdrawal: w.Withdrawal.proto(), Until: uint64(w.until)}
+// Proto is for feeds and commands.
+func (w WrongOutput) Proto() *pb.Withdrawal {
+	return &pb.Withdrawal{Position: uint64(w.Position), Hash: w.Hash[:], Broadcast: w.Broadcast}
 }
 
-func wrongOutputOf(m *pb.WrongOutput) wrongOutput {
-	return wrongOutput{withdrawalOf(m.Withdrawal), Time(m.Until)}
+// WrongOutputOf undoes Proto.
+func WrongOutputOf(m *pb.Withdrawal) WrongOutput {
+	return WrongOutput{withdrawalOf(m), m.GetBroadcast()}
 }
+
+func (w WrongOutput) saved() *pb.WrongOutput { return &pb.WrongOutput{Withdrawal: w.Proto()} }
+
+func savedWrongOutputOf(m *pb.WrongOutput) WrongOutput { return WrongOutputOf(m.Withdrawal) }

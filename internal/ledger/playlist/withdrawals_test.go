@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -82,7 +82,7 @@ func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
 	l.findWrong(t, 12)
 	l.findWrong(t, 31)
 	require.ElementsMatch(t, []byte{12, 10, 31}, numbersOf(l.machine.View("news").Withdrawals))
-	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{Position: 5}), "the channel has had only whole segments since")
+	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{Position: 5}, 0), "the channel has had only whole segments since")
 }
 
 func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
@@ -90,30 +90,65 @@ func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
 	l.listLastPart(t)
 	l.wait((48 * time.Hour).Milliseconds())
 	require.Empty(t, l.machine.AppendActive(nil))
-	require.True(t, l.machine.OwesWithdrawal("news", wrong))
+	require.True(t, l.machine.OwesWithdrawal("news", wrong, 0))
 
 	l.findWrong(t, 12)
 	l.restart(t)
-	l.wait((wrongOutputsKeptFor - time.Minute).Milliseconds())
-	require.False(t, l.machine.OwesWithdrawal("news", wrong))
+	l.wait((48 * time.Hour).Milliseconds())
+	require.False(t, l.machine.OwesWithdrawal("news", wrong, 0))
 	require.Equal(t, []string{"news"}, l.machine.AppendActive(nil))
 	fed, err := DecodeChange(l.machine.Feed("news", 1).Change)
 	require.NoError(t, err)
 	require.Equal(t, []Withdrawal{wrong}, fed.withdrawals)
 	require.Empty(t, l.machine.View("news").Withdrawals)
 
-	l.wait((2 * time.Minute).Milliseconds())
+	l.confirmWithdrawal(t, WrongOutput{wrong, 1})
 	require.Empty(t, l.machine.AppendActive(nil))
 	require.False(t, l.machine.Feed("news", 1).HasWithdrawals)
 }
 
 func TestAWrongOutputWaitsForRecordersThatAreAwayForHours(t *testing.T) {
-	if knownbug.Fails(t, "no recorder has heard of it") {
-		return
-	}
 	l := showingTwoParts(t)
 	l.listLastPart(t)
 	l.findWrong(t, 12)
 	l.wait((2 * time.Hour).Milliseconds())
 	require.True(t, l.machine.Feed("news", 1).HasWithdrawals, "it is forgotten, though no recorder has heard of it")
+}
+
+func (l *leader) confirmWithdrawal(t *testing.T, done WrongOutput) {
+	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_ConfirmWithdrawal{ConfirmWithdrawal: done.Proto()}}).Results[0].Refusal)
+}
+
+func (l *leader) withdrawFromBeforeARestore(t *testing.T, wrong WrongOutput) {
+	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), Hashes: [][]byte{wrong.Hash[:]}, EarlierBroadcast: wrong.Broadcast}
+	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: withdraw}}).Results[0].Refusal)
+}
+
+func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
+	wrong := WrongOutput{Withdrawal{500, proof.Hash{12}}, 7}
+	for _, l := range []*leader{newLeader(), showingTwoParts(t)} {
+		require.True(t, l.machine.OwesWithdrawal("news", wrong.Withdrawal, wrong.Broadcast))
+		l.withdrawFromBeforeARestore(t, wrong)
+		l.restart(t)
+		require.False(t, l.machine.OwesWithdrawal("news", wrong.Withdrawal, wrong.Broadcast))
+		require.Equal(t, []string{"news"}, l.machine.AppendActive(nil))
+		var fed pb.Change
+		require.NoError(t, proto.Unmarshal(l.machine.Feed("news", 0).Change, &fed))
+		require.Equal(t, []WrongOutput{wrong}, convert(fed.Withdrawals, WrongOutputOf))
+
+		l.confirmWithdrawal(t, WrongOutput{wrong.Withdrawal, 8})
+		require.True(t, l.machine.Feed("news", 0).HasWithdrawals)
+		l.confirmWithdrawal(t, wrong)
+		require.False(t, l.machine.Feed("news", 0).HasWithdrawals)
+	}
+}
+
+func TestWrongOutputsThatNoRecorderConfirmsAreBoundedAndGoWithTheirChannel(t *testing.T) {
+	l := newLeader()
+	for position := range proof.Position(maxWithdrawals + 1) {
+		l.withdrawFromBeforeARestore(t, WrongOutput{Withdrawal{position, proof.Hash{12}}, 1})
+	}
+	require.Len(t, l.machine.channels["news"].wrongOutputs, maxWithdrawals)
+	l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Forget{Forget: &pb.Forget{Ends: 1}}})
+	require.Empty(t, l.machine.AppendActive(nil))
 }

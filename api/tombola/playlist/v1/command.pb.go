@@ -168,6 +168,7 @@ type Command struct {
 	//	*Command_UploadClaim
 	//	*Command_AddPart
 	//	*Command_Withdraw
+	//	*Command_ConfirmWithdrawal
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -416,6 +417,15 @@ func (x *Command) GetWithdraw() *Withdraw {
 	return nil
 }
 
+func (x *Command) GetConfirmWithdrawal() *Withdrawal {
+	if x != nil {
+		if x, ok := x.Op.(*Command_ConfirmWithdrawal); ok {
+			return x.ConfirmWithdrawal
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -496,6 +506,11 @@ type Command_Withdraw struct {
 	Withdraw *Withdraw `protobuf:"bytes,28,opt,name=withdraw,oneof"`
 }
 
+type Command_ConfirmWithdrawal struct {
+	// A recorder has taken this wrong output out of all recordings and clips.
+	ConfirmWithdrawal *Withdrawal `protobuf:"bytes,29,opt,name=confirm_withdrawal,json=confirmWithdrawal,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -533,6 +548,8 @@ func (*Command_UploadClaim) isCommand_Op() {}
 func (*Command_AddPart) isCommand_Op() {}
 
 func (*Command_Withdraw) isCommand_Op() {}
+
+func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 
 // A Segment names what a broadcast puts at one position.
 type Segment struct {
@@ -941,11 +958,13 @@ func (x *AddPart) GetStale() bool {
 
 // Withdraw says that a referee has found renditions or parts of a position wrong, though they may have been shown.
 type Withdraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
-	Hashes        [][]byte               `protobuf:"bytes,2,rep,name=hashes" json:"hashes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	Hashes   [][]byte               `protobuf:"bytes,2,rep,name=hashes" json:"hashes,omitempty"`
+	// Their broadcast, if that began before the last restore. The group may then know nothing of their position.
+	EarlierBroadcast uint64 `protobuf:"varint,3,opt,name=earlier_broadcast,json=earlierBroadcast" json:"earlier_broadcast,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Withdraw) Reset() {
@@ -990,6 +1009,13 @@ func (x *Withdraw) GetHashes() [][]byte {
 		return x.Hashes
 	}
 	return nil
+}
+
+func (x *Withdraw) GetEarlierBroadcast() uint64 {
+	if x != nil {
+		return x.EarlierBroadcast
+	}
+	return 0
 }
 
 // Note is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
@@ -2073,7 +2099,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\x91\t\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xe3\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2099,7 +2125,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04told\x18\x19 \x01(\v2\x19.tombola.playlist.v1.ToldH\x00R\x04told\x12E\n" +
 	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaim\x129\n" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
-	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdrawB\x04\n" +
+	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
+	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawalB\x04\n" +
 	"\x02op\"\xd7\x01\n" +
 	"\aSegment\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
@@ -2134,10 +2161,11 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\x12\x18\n" +
 	"\achecked\x18\x04 \x01(\bR\achecked\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x12R\aexpires\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05stale\">\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05stale\"k\n" +
 	"\bWithdraw\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\fR\x06hashes\">\n" +
+	"\x06hashes\x18\x02 \x03(\fR\x06hashes\x12+\n" +
+	"\x11earlier_broadcast\x18\x03 \x01(\x04R\x10earlierBroadcast\">\n" +
 	"\x04Note\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +
@@ -2253,16 +2281,17 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Collect_Answer)(nil), // 24: tombola.playlist.v1.Collect.Answer
 	(*Reading)(nil),        // 25: tombola.playlist.v1.Reading
 	(*UploadClaim)(nil),    // 26: tombola.playlist.v1.UploadClaim
-	(*UploadPart)(nil),     // 27: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 28: tombola.playlist.v1.Listing
-	(*Part)(nil),           // 29: tombola.playlist.v1.Part
-	(*PartInput)(nil),      // 30: tombola.playlist.v1.PartInput
-	(*Rung)(nil),           // 31: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 32: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 33: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 34: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 35: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 36: tombola.playlist.v1.CommittedParts
+	(*Withdrawal)(nil),     // 27: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),     // 28: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 29: tombola.playlist.v1.Listing
+	(*Part)(nil),           // 30: tombola.playlist.v1.Part
+	(*PartInput)(nil),      // 31: tombola.playlist.v1.PartInput
+	(*Rung)(nil),           // 32: tombola.playlist.v1.Rung
+	(*Access)(nil),         // 33: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 34: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 35: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 36: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 37: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	25, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -2286,32 +2315,33 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	26, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	6,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	7,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	27, // 21: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	2,  // 22: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 23: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 24: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	28, // 25: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	29, // 26: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	2,  // 27: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	29, // 28: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	30, // 29: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	2,  // 30: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 31: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 32: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	31, // 33: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	12, // 34: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	13, // 35: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	32, // 36: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	24, // 37: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	33, // 38: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	34, // 39: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	35, // 40: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	36, // 41: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	27, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	28, // 22: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	2,  // 23: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 24: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 25: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	29, // 26: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	30, // 27: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	2,  // 28: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	30, // 29: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	31, // 30: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	2,  // 31: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 32: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	2,  // 33: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	32, // 34: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	12, // 35: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	13, // 36: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	33, // 37: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	24, // 38: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	34, // 39: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	35, // 40: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	36, // 41: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	37, // 42: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2342,6 +2372,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_UploadClaim)(nil),
 		(*Command_AddPart)(nil),
 		(*Command_Withdraw)(nil),
+		(*Command_ConfirmWithdrawal)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -329,9 +329,11 @@ func (x *CommittedParts) GetInput() *PartInput {
 }
 
 type Withdrawal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	Hash     []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	// That of a WrongOutput. A view's withdrawals have none.
+	Broadcast     uint64 `protobuf:"varint,3,opt,name=broadcast" json:"broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +382,13 @@ func (x *Withdrawal) GetHash() []byte {
 	return nil
 }
 
+func (x *Withdrawal) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
 var File_tombola_playlist_v1_parts_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_parts_proto_rawDesc = "" +
@@ -412,11 +421,12 @@ const file_tombola_playlist_v1_parts_proto_rawDesc = "" +
 	"\aengines\x18\x03 \x03(\tR\aengines\"w\n" +
 	"\x0eCommittedParts\x12/\n" +
 	"\x05parts\x18\x01 \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x124\n" +
-	"\x05input\x18\x02 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\"<\n" +
+	"\x05input\x18\x02 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\"Z\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hashBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1c\n" +
+	"\tbroadcast\x18\x03 \x01(\x04R\tbroadcastBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_parts_proto_rawDescOnce sync.Once

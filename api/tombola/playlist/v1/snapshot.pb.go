@@ -457,7 +457,6 @@ func (x *Channel) GetUnseen() *UnseenUsage {
 type WrongOutput struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Withdrawal    *Withdrawal            `protobuf:"bytes,1,opt,name=withdrawal" json:"withdrawal,omitempty"`
-	Until         uint64                 `protobuf:"varint,2,opt,name=until" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,13 +496,6 @@ func (x *WrongOutput) GetWithdrawal() *Withdrawal {
 		return x.Withdrawal
 	}
 	return nil
-}
-
-func (x *WrongOutput) GetUntil() uint64 {
-	if x != nil {
-		return x.Until
-	}
-	return 0
 }
 
 // UnseenUsage is that of a channel's newest listings, for as long as a leap would remove them unseen.
@@ -1082,12 +1074,11 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x12E\n" +
 	"\rwrong_outputs\x18\x1b \x03(\v2 .tombola.playlist.v1.WrongOutputR\fwrongOutputs\x12\x1b\n" +
 	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x128\n" +
-	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"d\n" +
+	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"T\n" +
 	"\vWrongOutput\x12?\n" +
 	"\n" +
 	"withdrawal\x18\x01 \x01(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
-	"withdrawal\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x04R\x05until\"q\n" +
+	"withdrawalJ\x04\b\x02\x10\x03\"q\n" +
 	"\vUnseenUsage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +

@@ -39,6 +39,9 @@ const (
 	// LibraryServiceAnnounceRecordingProcedure is the fully-qualified name of the LibraryService's
 	// AnnounceRecording RPC.
 	LibraryServiceAnnounceRecordingProcedure = "/tombola.v1.LibraryService/AnnounceRecording"
+	// LibraryServiceConfirmWithdrawalProcedure is the fully-qualified name of the LibraryService's
+	// ConfirmWithdrawal RPC.
+	LibraryServiceConfirmWithdrawalProcedure = "/tombola.v1.LibraryService/ConfirmWithdrawal"
 )
 
 // LibraryServiceClient is a client for the tombola.v1.LibraryService service.
@@ -47,6 +50,8 @@ type LibraryServiceClient interface {
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	// Queues an event for the webhook, and returns once a playlist group has it. That group's leader answers.
 	AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error)
+	// Says that no recording or clip has a wrong output any more, so that feeds stop naming it. Its playlist group's leader answers.
+	ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error)
 }
 
 // NewLibraryServiceClient constructs a client for the tombola.v1.LibraryService service. By
@@ -72,6 +77,12 @@ func NewLibraryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(libraryServiceMethods.ByName("AnnounceRecording")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmWithdrawal: connect.NewClient[v1.ConfirmWithdrawalRequest, v1.ConfirmWithdrawalResponse](
+			httpClient,
+			baseURL+LibraryServiceConfirmWithdrawalProcedure,
+			connect.WithSchema(libraryServiceMethods.ByName("ConfirmWithdrawal")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -79,6 +90,7 @@ func NewLibraryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type libraryServiceClient struct {
 	getRetention      *connect.Client[v1.GetRetentionRequest, v1.GetRetentionResponse]
 	announceRecording *connect.Client[v1.AnnounceRecordingRequest, v1.AnnounceRecordingResponse]
+	confirmWithdrawal *connect.Client[v1.ConfirmWithdrawalRequest, v1.ConfirmWithdrawalResponse]
 }
 
 // GetRetention calls tombola.v1.LibraryService.GetRetention.
@@ -99,12 +111,23 @@ func (c *libraryServiceClient) AnnounceRecording(ctx context.Context, req *v1.An
 	return nil, err
 }
 
+// ConfirmWithdrawal calls tombola.v1.LibraryService.ConfirmWithdrawal.
+func (c *libraryServiceClient) ConfirmWithdrawal(ctx context.Context, req *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error) {
+	response, err := c.confirmWithdrawal.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LibraryServiceHandler is an implementation of the tombola.v1.LibraryService service.
 type LibraryServiceHandler interface {
 	// The money group's leader answers.
 	GetRetention(context.Context, *v1.GetRetentionRequest) (*v1.GetRetentionResponse, error)
 	// Queues an event for the webhook, and returns once a playlist group has it. That group's leader answers.
 	AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error)
+	// Says that no recording or clip has a wrong output any more, so that feeds stop naming it. Its playlist group's leader answers.
+	ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error)
 }
 
 // NewLibraryServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -126,12 +149,20 @@ func NewLibraryServiceHandler(svc LibraryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(libraryServiceMethods.ByName("AnnounceRecording")),
 		connect.WithHandlerOptions(opts...),
 	)
+	libraryServiceConfirmWithdrawalHandler := connect.NewUnaryHandlerSimple(
+		LibraryServiceConfirmWithdrawalProcedure,
+		svc.ConfirmWithdrawal,
+		connect.WithSchema(libraryServiceMethods.ByName("ConfirmWithdrawal")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.LibraryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LibraryServiceGetRetentionProcedure:
 			libraryServiceGetRetentionHandler.ServeHTTP(w, r)
 		case LibraryServiceAnnounceRecordingProcedure:
 			libraryServiceAnnounceRecordingHandler.ServeHTTP(w, r)
+		case LibraryServiceConfirmWithdrawalProcedure:
+			libraryServiceConfirmWithdrawalHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -147,4 +178,8 @@ func (UnimplementedLibraryServiceHandler) GetRetention(context.Context, *v1.GetR
 
 func (UnimplementedLibraryServiceHandler) AnnounceRecording(context.Context, *v1.AnnounceRecordingRequest) (*v1.AnnounceRecordingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LibraryService.AnnounceRecording is not implemented"))
+}
+
+func (UnimplementedLibraryServiceHandler) ConfirmWithdrawal(context.Context, *v1.ConfirmWithdrawalRequest) (*v1.ConfirmWithdrawalResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LibraryService.ConfirmWithdrawal is not implemented"))
 }
