@@ -183,7 +183,7 @@ func TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal(t *testing.T) {
 	a, answer := b.showTwoParts()
 	a.finish()
 	n.requireListed(<-answer)
-	claim, _ := v.receipts(g, a.Position, 2)
+	claim, _ := v.receipts(g, a.Position, 0)
 	cheat, err := identity.Load(n.Workers[0].KeyFile())
 	require.NoError(t, err)
 	claim.Worker, claim.Job.Profile.Name = cheat.Key(), "other"

@@ -45,8 +45,30 @@ Gateways still withdraw on each verdict, in case the referee dies. That is now o
 
 **Cost.** 62 bytes for each rendition of a segment in parts. A referee makes one more call for each verdict, which commits nothing for a channel without parts. A late withdrawal has recorders read the head of each of the channel's clips.
 
-**What stays.** The last two have marked tests, and no fix was tried.
+## The third cure
+
+A recording still kept wrong video if no recorder ran in that hour, or if the ledger was restored between the listing and the verdict.
+
+**A wrong output now stays in its playlist group until a recorder confirms** that the store has its withdrawal. No timer removes it.
+A recorder confirms only after it has been fed for an hour, since another that is away may have the segment on its disk.
+A channel keeps at most 4,096, at 48 bytes each. If it is never recorded, they stay until it is deleted.
+
+**It also names its broadcast.** Broadcasts are numbered from the date of the last restore, so that number gives the epoch. The referee takes it from the source's statement.
+For a broadcast from before the last restore, the group takes any position, even of a channel that its backup lacks.
+Recorders withdraw the output in each epoch from its broadcast's on, in case the broadcast went on through the restore.
+
+| Option | Why not |
+|---|---|
+| Match by position and hash, whatever the epoch | Old recordings can be read. After a restore, a cheat could sign for what one has at its position, and its verdict would remove that right video |
+| Change only the recorder | The marked test would pass, but a restored group refuses a position that it does not know. `TestAVerdictReachesARecordingOfABroadcastThatARestoreHasLost` covers the whole way |
+| Keep wrong outputs for good, with no confirmation | Each start of a recorder would read every such channel's clips again |
+| Confirm in the call for the feed | The money group's leader is not sent a recorder's progress, and may lead the playlist group too |
+
+The first build refused the confirmation for a channel that the restored group had never seen broadcast, so its output would have been fed for ever. A unit test caught that.
+
+## What stays
 
 - The referee's disk is lost, and every gateway that heard it dies, before any of them reaches the ledger. The verdict then exists nowhere.
-- No recorder runs in the hour after the verdict.
-- The ledger is restored between the listing and the verdict. Positions are then used again, and a verdict does not say which one it means.
+- The group takes a verdict after its last backup, and is restored before any recorder hears it. The referee has dropped it by then. The archive would have to carry wrong outputs.
+- A withdrawal names a hash, and not a job. So a verdict on a worker that signed for a copy of another rendition withdraws that right one. `TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal` is marked; it signs the verdict itself.
+  No fix was tried. The rendition's name would not be enough: a substitute lists the same bytes under another name, and a cheat can copy an earlier part of its own rendition.

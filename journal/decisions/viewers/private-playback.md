@@ -61,3 +61,5 @@ While the ledger is out, a private viewer's requests for old segments wait too, 
 - The publisher read the public playlists to learn which tracks were on air, and would have found none on a private channel. It now asks `/push/v2/tracks` with its stream key.
 - A viewer without a token first made the gateway read the money group. A cut-off gateway then refused a channel that had turned public. It now asks the playlist.
 - The test of the caches failed two runs in three: a cache still had the `index.m3u8` from before the change, within its `max-age` of 1 s. It now lets the public copies expire before it uses any token.
+- A recording's request that waited out the recorders' outage was served on the check from before its wait. A live one usually waits inside the check, and is judged after, but not if the outage begins just after that.
+  `Send` now authorises again any request whose check is over 6 s old, so no route can forget to. A blocking reload is within that, and costs no second read.
