@@ -113,6 +113,18 @@ func TestAPlaylistIsAnEventUntilItsRecordingIsReady(t *testing.T) {
 	}
 }
 
+func TestARecordingThatBeginsWithGapsIsCurrentOnlyOnceItPlays(t *testing.T) {
+	store := recordingtest.NewStore(t)
+	g := startGateway(t, recorderOf(t, store, store))
+	w := recordingtest.Begin(t, store, news, 1).Write("gl")
+	require.Contains(t, g.text(404, "news/current.json"), "no video yet")
+
+	id := w.Write("sg").Manifest.ID
+	require.JSONEq(t, `{"id": "`+id+`"}`, g.text(200, "news/current.json"))
+	g.text(200, id+"/index.m3u8")
+	require.Contains(t, g.text(200, id+"/720p.m3u8"), recordingtest.SegmentFile("720p", 2))
+}
+
 func TestAPrivateRecordingNeedsATokenWhateverItsChannelIsNow(t *testing.T) {
 	store := recordingtest.NewStore(t)
 	g, w := startGateway(t, recorderOf(t, store, store)), recordingtest.Begin(t, store, news, 1)
