@@ -99,12 +99,15 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 	if c.troubled() && (c.Trouble.Kind != "no-funds" || a.cannotPay()) {
 		kind = c.Trouble.Kind
 	}
+	refusedForFunds := (c.Silent || kind == "gap") && a.cannotPay() && a.refused
+	notRecovered := !c.pulse.Resumed && (c.Silent || c.Gaps > 0)
+	hurtByPause := c.pulse.PausedMs > 0 && (kind == "gap" || notRecovered)
 	switch {
-	case kind == "no-funds" || (c.Silent || kind == "gap") && a.cannotPay() && a.refused:
+	case kind == "no-funds" || refusedForFunds:
 		return noFunds
 	case a.PricedOut && (c.Live || kind == "gap" || kind == "no-workers"):
 		return pricedOut
-	case c.Live && (kind == "paused" || c.pulse.PausedMs > 0 && (kind == "gap" || !c.pulse.Resumed && (c.Silent || c.Gaps > 0))):
+	case c.Live && (kind == "paused" || hurtByPause):
 		return paused
 	case kind == "overloaded":
 		return overloaded

@@ -185,32 +185,14 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, dearCost{whole[r], least[r]}, 1) {
 			continue
 		}
-		g := &c.gauges[r]
-		// A dear channel is one step of the pace like any other, and takes no second one when it is weighed.
-		demand, cost, capacity := c.demand[r]+c.waiting[r], whole[r], g.most()
-		if s.Work == 0 || s.refused {
-			capacity = min(capacity, g.pace+max(cost-c.typical[r], 0))
-		}
-		if s.established() {
-			// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
-			demand, cost, capacity = c.least[r], least[r], g.proof()
-			if g.exact() && !s.sentAwayAt.IsZero() {
-				capacity = g.Estimate
-			}
-		} else if g.Full {
+		if c.gauges[r].Full && !s.established() {
 			return r, false
 		}
-		for _, other := range slices.Backward(c.order) {
-			if demand+cost <= capacity || other.Priority >= s.Priority {
-				break
-			}
-			if outranks = true; s.established() {
-				demand -= other.least[r]
-			} else {
-				demand -= other.whole[r]
-			}
+		b := c.balanceFor(s, r, whole[r], least[r])
+		if c.discountOutranked(s, r, &b) {
+			outranks = true
 		}
-		if demand+cost > capacity && demand > cost/1000 {
+		if hasCompany := b.demand > b.cost/1000; hasCompany && b.demand+b.cost > b.capacity {
 			return r, false
 		}
 	}
@@ -218,6 +200,44 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 		s.calm = establishedAfter // Or it would be the first to go.
 	}
 	return 0, true
+}
+
+// A balance sets a channel's cost, and the demand of the others, against the capacity of one resource.
+type balance struct{ demand, cost, capacity float64 }
+
+// balanceFor takes the costs of the channel's whole ladder, and of its lowest rendition.
+func (c *Controller) balanceFor(s *seat, r Resource, whole, least float64) balance {
+	g := &c.gauges[r]
+	if s.established() {
+		// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
+		capacity := g.proof()
+		if g.exact() && !s.sentAwayAt.IsZero() {
+			capacity = g.Estimate
+		}
+		return balance{demand: c.least[r], cost: least, capacity: capacity}
+	}
+	capacity := g.most()
+	// A dear channel is one step of the pace like any other, and takes no second one when it is weighed.
+	if s.Work == 0 || s.refused {
+		capacity = min(capacity, g.pace+max(whole-c.typical[r], 0))
+	}
+	return balance{demand: c.demand[r] + c.waiting[r], cost: whole, capacity: capacity}
+}
+
+// discountOutranked takes channels of lower priority out of the demand until s fits, and reports whether it took any.
+func (c *Controller) discountOutranked(s *seat, r Resource, b *balance) (some bool) {
+	for _, other := range slices.Backward(c.order) {
+		if b.demand+b.cost <= b.capacity || other.Priority >= s.Priority {
+			break
+		}
+		some = true
+		if s.established() {
+			b.demand -= other.least[r]
+		} else {
+			b.demand -= other.whole[r]
+		}
+	}
+	return some
 }
 
 // A Segment is what admission needs to know of one, once it has its position.

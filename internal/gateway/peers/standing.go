@@ -67,13 +67,22 @@ func (all standings) compare(elapsed time.Duration, own *vitals.Readiness, other
 		case s.cause == "":
 			s.behind = max(s.behind-elapsed, -recoveryGrace)
 		}
-		if lack == s.cause || s.behind < unfitAfter && s.cause == "" {
-			continue
-		} else if s.cause = lack; lack == "" {
-			slog.Info("taking encoders again", "group", group+1)
-		} else {
-			slog.Warn("sending encoders to other gateways", "group", group+1, "cause", lack)
+		if alreadyUnfit := s.cause != ""; alreadyUnfit || s.behind >= unfitAfter {
+			s.setCause(group, lack)
 		}
+	}
+}
+
+// setCause logs each change.
+func (s *standing) setCause(group int, cause string) {
+	if cause == s.cause {
+		return
+	}
+	s.cause = cause
+	if cause == "" {
+		slog.Info("taking encoders again", "group", group+1)
+	} else {
+		slog.Warn("sending encoders to other gateways", "group", group+1, "cause", cause)
 	}
 }
 

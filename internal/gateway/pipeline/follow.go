@@ -46,13 +46,14 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 	silence := time.NewTimer(lookEvery)
 	defer silence.Stop()
 	heard, read := p.Awake(), &reading{outline: t.Outline}
-	for level := true; ; {
+	caughtUp := true // It is false while a sender that has come back repeats what the workers have had.
+	for {
 		if in := a.request(); in != t.in {
-			t.in, level, heard = in, false, p.Awake()
+			t.in, caughtUp, heard = in, false, p.Awake()
 		}
 		next := t.in.Stream.Snapshot()
-		if !level {
-			if level, err = catchUp(next, t.input); err != nil {
+		if !caughtUp {
+			if caughtUp, err = catchUp(next, t.input); err != nil {
 				return err
 			}
 		}
@@ -60,26 +61,15 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 		case broke(t.in, next): // Its sender may come back.
 		case next.Err != nil:
 			return next.Err
-		case !level:
+		case !caughtUp:
 		case next.Trailer != nil:
 			return p.passTrailer(ctx, t, next, read)
 		case next.Ms > proof.MaxDurationMs:
 			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
 		case len(next.Data) > len(t.input.Data):
-			if err := t.Outline.Extend(next.Prefix); err != nil {
-				return malformed(err)
-			}
-			if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
+			if err := p.passChunk(t, next, read); err != nil {
 				return err
 			}
-			if err := t.checkBeginning(next.Data, false); err != nil {
-				return err
-			}
-			if err := p.markParts(t, next, &read.hasher); err != nil {
-				return err
-			}
-			t.input = next.Prefix
-			p.Fleet.Feed(&t.Segment, t.input)
 			heard = p.Awake()
 			read.hasher.Follow(next.Data)
 		}
@@ -88,21 +78,48 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err 
 			return errWantsWhole
 		}
 		silence.Reset(min(left, lookEvery))
-		select {
-		case <-next.Changed:
-		case <-a.resumed:
-		case <-silence.C:
-			if !t.left.Load() {
-				t.claim.Sure() // This finds out whether the position is lost.
-			} else if p.owesNothing(t) {
-				return errWantsWhole
-			}
-		case <-t.claim.Lost():
-			return errWantsWhole
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if err := p.awaitMore(ctx, t, a, next, silence.C); err != nil {
+			return err
 		}
 	}
+}
+
+// awaitMore returns nil when it is time to look at the source again, or else why it should be followed no longer.
+func (p *Pipeline) awaitMore(ctx context.Context, t *transcoding, a *arrival, last segment.Snapshot, silence <-chan time.Time) error {
+	select {
+	case <-last.Changed:
+	case <-a.resumed:
+	case <-silence:
+		if !t.left.Load() {
+			t.claim.Sure() // This finds out whether the position is lost.
+		} else if p.owesNothing(t) {
+			return errWantsWhole
+		}
+	case <-t.claim.Lost():
+		return errWantsWhole
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// passChunk checks what is new of a source, and gives it to the workers.
+func (p *Pipeline) passChunk(t *transcoding, next segment.Snapshot, read *reading) error {
+	if err := t.Outline.Extend(next.Prefix); err != nil {
+		return malformed(err)
+	}
+	if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
+		return err
+	}
+	if err := t.checkBeginning(next.Data, false); err != nil {
+		return err
+	}
+	if err := p.markParts(t, next, &read.hasher); err != nil {
+		return err
+	}
+	t.input = next.Prefix
+	p.Fleet.Feed(&t.Segment, t.input)
+	return nil
 }
 
 // passTrailer checks a segment's end, and gives it to the workers once no other gateway can have the position.

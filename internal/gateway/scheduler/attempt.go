@@ -128,19 +128,12 @@ func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output
 // start gives a worker the jobs, or as many as the account can pay for, and reports whether that was any.
 func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
-	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, rate: w.Rate, startBy: s.freshUntil.Add(leaveWithin)}
-	if last := s.now.Add(s.timeLeft(seg, lowestShare)); why != purposeDispute && last.Before(a.startBy) {
-		a.startBy = last
-	}
+	a := s.newAttempt(w, jobs[0], why)
 	assign := &work.Assign{
-		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Rate: a.rate, Tasks: make([]work.Task, 0, len(jobs)),
+		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Rate: a.rate,
+		InParts: a.inParts, Tasks: make([]work.Task, 0, len(jobs)),
 	}
-	a.inParts = seg.InParts && w.MakesParts && why != purposeDispute
-	assign.InParts = a.inParts
 	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.Owner, attempt: a}
-	if a.trace = (Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now}); why == purposeFirst && jobs[0].started() {
-		a.trace.Purpose = "retry"
-	}
 	for i, j := range jobs {
 		if len(j.tasks) == 0 {
 			j.engine, j.id = w.Engine, new(work.JobOf(seg.Header, seg.Digest, j.profile, w.Engine)).ID()
@@ -151,30 +144,26 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 				break
 			}
 		}
-		if t.rescue = s.hedging(j); t.rescue {
-			s.hedges--
-		} else if why == purposeFirst && w.probation > 0 {
-			s.trials = max(s.trials-1, -proof.MaxRenditions)
-		}
+		t.rescue = s.hedging(j)
+		s.spendBudget(t)
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
-		for _, o := range j.tasks {
-			if why == purposeDispute && o.doubted && len(t.claims) < work.MaxClaims {
-				t.claims, offered.Claims, offered.Beside = append(t.claims, o), append(offered.Claims, o.output.Receipt), j.beside()
-				send.Evidence = append(send.Evidence, o.output)
-			}
+		if why == purposeDispute {
+			t.addClaims(&offered, &send)
 		}
-		w.lastTask, w.held, w.tasks[t.id] = t.id, w.held+t.cost, t
-		a.tasks, j.tasks, assign.Tasks = append(a.tasks, t), append(j.tasks, t), append(assign.Tasks, offered)
-		a.profiles, a.cost = append(a.profiles, j.profile), a.cost+t.cost
+		assign.Tasks = append(assign.Tasks, offered)
+		a.addTask(t)
 		s.Counts.Tasks[why]++
 	}
 	if len(a.tasks) == 0 {
 		return false
 	}
 	if len(w.attempts) == 0 {
-		w.quietFrom, w.excused = s.now.Add(w.roundTrip+time.Duration(len(seg.input.Data))*time.Second/slowestBytesPerSecond), 0
+		sendingTime := time.Duration(len(seg.input.Data)) * time.Second / slowestBytesPerSecond
+		w.quietFrom, w.excused = s.now.Add(w.roundTrip+sendingTime), 0
 	}
-	w.attempts, seg.attempts, seg.history = append(w.attempts, a), append(seg.attempts, a), append(seg.history, a)
+	w.attempts = append(w.attempts, a)
+	seg.attempts = append(seg.attempts, a)
+	seg.history = append(seg.history, a)
 	if why == purposeFirst {
 		seg.NoChecker = false
 	}
@@ -184,6 +173,57 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	}
 	s.feed(a)
 	return true
+}
+
+// newAttempt returns one without tasks.
+func (s *Scheduler) newAttempt(w *Worker, first *job, why purpose) *attempt {
+	seg := first.seg
+	a := &attempt{
+		id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, rate: w.Rate,
+		startBy: s.freshUntil.Add(leaveWithin),
+		trace:   Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now},
+	}
+	a.inParts = seg.InParts && w.MakesParts && why != purposeDispute
+	if lastChance := s.now.Add(s.timeLeft(seg, lowestShare)); why != purposeDispute && lastChance.Before(a.startBy) {
+		a.startBy = lastChance
+	}
+	if why == purposeFirst && first.started() {
+		a.trace.Purpose = "retry"
+	}
+	return a
+}
+
+// spendBudget counts a new task against the budget for hedges, or that for workers on probation.
+func (s *Scheduler) spendBudget(t *task) {
+	if t.rescue {
+		s.hedges--
+	} else if t.purpose == purposeFirst && t.worker.probation > 0 {
+		s.trials = max(s.trials-1, -proof.MaxRenditions)
+	}
+}
+
+// addClaims puts the job's doubted outputs before the referee of a dispute.
+func (t *task) addClaims(offered *work.Task, send *Send) {
+	for _, other := range t.job.tasks {
+		if other.doubted && len(t.claims) < work.MaxClaims {
+			t.claims = append(t.claims, other)
+			offered.Claims = append(offered.Claims, other.output.Receipt)
+			offered.Beside = t.job.beside()
+			send.Evidence = append(send.Evidence, other.output)
+		}
+	}
+}
+
+// addTask enters a task in the records of its worker, its job and its attempt.
+func (a *attempt) addTask(t *task) {
+	w := a.worker
+	w.tasks[t.id] = t
+	w.lastTask = t.id
+	w.held += t.cost
+	t.job.tasks = append(t.job.tasks, t)
+	a.tasks = append(a.tasks, t)
+	a.profiles = append(a.profiles, t.job.profile)
+	a.cost += t.cost
 }
 
 // feed sends an attempt all of the source that it lacks, as one chunk unless there are marks in it.

@@ -84,13 +84,21 @@ func (d *delivery) believed() work.Load {
 	return work.Load{Capacity: capacity, Credit: capacity - min(d.heldByOthers(), capacity)}
 }
 
-// fallsShort needs a spell that has begun.
-func (d *delivery) fallsShort(now time.Time) bool {
-	return max(d.spell.best, d.spell.capacity(now)) < honestShare*cores(d.stated.Capacity)
+// noteShortfall judges a spell sooner than setCeiling does, so that a cause which all workers share shows before any gets a ceiling.
+func (d *delivery) noteShortfall(now time.Time) {
+	if d.spell.lasted(now) < shortestSpell/2 {
+		return
+	}
+	if seen := max(d.spell.best, d.spell.capacity(now)); seen < honestShare*cores(d.stated.Capacity) {
+		d.shortAt = now
+	}
 }
 
 // measureDeliveries comes before each plan.
 func (s *Scheduler) measureDeliveries() {
+	for _, w := range s.workers {
+		w.delivery.noteShortfall(s.now)
+	}
 	fewFallShort := s.fewFallShort()
 	for _, w := range s.workers {
 		if fewFallShort {
@@ -105,11 +113,7 @@ func (s *Scheduler) measureDeliveries() {
 func (s *Scheduler) fewFallShort() bool {
 	working, short := 0, 0
 	for _, w := range s.workers {
-		d := &w.delivery
-		if d.spell.lasted(s.now) >= shortestSpell/2 && d.fallsShort(s.now) {
-			d.shortAt = s.now
-		}
-		if s.now.Sub(d.shortAt) < shortFor {
+		if s.now.Sub(w.delivery.shortAt) < shortFor {
 			short++
 		}
 		if len(w.attempts) > 0 {

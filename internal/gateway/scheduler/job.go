@@ -140,16 +140,27 @@ func (s *Scheduler) close(j *job) {
 	for _, t := range slices.Backward(j.tasks) {
 		// A worker that fell behind is at fault only if another did the same work sooner. Otherwise the source
 		// may be, or what its sender said of its chunks, or the whole fleet's links.
-		if t.outrun && j.accepted != nil && (!s.full(s.partOfWorker(t.worker)) || t.withholds()) {
+		if t.outrun && j.accepted != nil && !s.loadExplainsLag(t) {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {
-			if t.rescued = t.lagged && !t.laggedEarly && (!s.full(s.partOfWorker(t.worker)) || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
+			t.rescued = s.wasRescued(t)
+			if t.rescued {
 				s.hedges = min(s.hedges+rescueWorth, s.burst())
 			}
 			s.cancel(t)
 		}
 	}
+}
+
+// wasRescued reports whether a task lagged by its worker's own fault, and a hedge has delivered its job.
+func (s *Scheduler) wasRescued(t *task) bool {
+	ownFault := t.lagged && !t.laggedEarly && !s.loadExplainsLag(t)
+	return ownFault && t.job.has(func(o *task) bool { return o.rescue && o.state == delivered })
+}
+
+func (s *Scheduler) loadExplainsLag(t *task) bool {
+	return s.full(s.partOfWorker(t.worker)) && !t.withholds()
 }
 
 // isStuck reports whether the job has running tasks, and all are far behind.

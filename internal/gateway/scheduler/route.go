@@ -47,22 +47,12 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 				s.close(j)
 			}
 		}
-		var lacking [purposes][]*job
-		waits := false
-		for _, j := range seg.allJobs {
-			if why, ok := s.nextTask(j, keepingUp); ok {
-				if s.hedging(j) && !s.mayHedge(j) || why == purposeDispute && j.mayBeProposed() {
-					waits = true
-					resetReadBy(j)
-					continue
-				}
-				lacking[why] = append(lacking[why], j)
-			}
-		}
+		lacking, waits := s.lackingTasks(seg)
 		again, full = false, !waits
 		for why, jobs := range lacking {
 			if len(jobs) > 0 {
-				again, full = s.place(jobs, purpose(why)) || again, false
+				full = false
+				again = s.place(jobs, purpose(why)) || again
 			}
 		}
 	}
@@ -72,48 +62,42 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 	return full
 }
 
+// lackingTasks groups a segment's jobs by the task that each needs next. waits says that some are left out, since theirs may not start yet.
+func (s *Scheduler) lackingTasks(seg *Segment) (lacking [purposes][]*job, waits bool) {
+	for _, j := range seg.allJobs {
+		why, lacks := s.nextTask(j, keepingUp)
+		switch {
+		case !lacks:
+		case s.hedging(j) && !s.mayHedge(j), why == purposeDispute && j.mayBeProposed():
+			waits = true
+			resetReadBy(j)
+		default:
+			lacking[why] = append(lacking[why], j)
+		}
+	}
+	return lacking, waits
+}
+
 // place starts an attempt for some of the jobs, or gives some up, and reports whether it did either.
 func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst && s.shed(jobs) {
 		return true
 	}
 	seg := jobs[0].seg
-	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
+	if !s.mayStart(seg, why) {
 		resetReadBy(jobs...)
 		return false
+	}
+	if why == purposeFirst {
+		return s.placeFirst(jobs)
 	}
 	if why == purposeCheck && s.checkOnIdleReferee(jobs) {
 		return true
 	}
-	from := 0
-	if why == purposeFirst {
-		if from = len(jobs) - len(s.uncut(jobs)); from == len(jobs) {
-			s.drop(jobs)
-			return true
-		}
-	}
-	if why == purposeFirst && from == len(jobs)-1 && s.catchUpOnReferee(jobs[from]) {
-		s.drop(jobs[:from])
-		return true
-	}
-	// Jobs before cut are dropped if the rest find a worker. Until then the shortage may pass.
-	for i, cut := from, from; i < len(jobs); i++ {
-		if len(seg.history) == 0 {
-			seg.priced = len(jobs) - cut
-		}
-		if w, taken := s.choose(jobs[i:], why); w != nil && s.awaitsReading(taken) {
-			return false
-		} else if w != nil && s.start(w, taken, why) {
-			s.drop(jobs[:cut])
-			return true
-		}
-		if why == purposeFirst && s.lacksRoom(seg, cost(jobs[i:], why)) {
-			if s.noRoom(seg); !s.takesScraps(seg) {
-				return s.leaveStranded(jobs[:i], why)
-			} else if cut = i + 1; cut == len(jobs) && seg.hasMoreThan(jobs) {
-				s.drop(jobs)
-				return true
-			}
+	seg.setPricedJobs(len(jobs))
+	for i := range jobs {
+		if started, mustRead := s.tryToStart(jobs[i:], why); started || mustRead {
+			return started
 		}
 	}
 	resetReadBy(jobs...)
@@ -121,7 +105,74 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeCheck && s.place(jobs, purposeReferee) {
 		return true
 	}
-	return why == purposeReferee && withoutReferee(jobs) || s.leaveStranded(jobs, why)
+	if why == purposeReferee && withoutReferee(jobs) {
+		return true
+	}
+	return s.leaveStranded(jobs, why)
+}
+
+// mayStart is false while the gateway's copy of the ledger is stale, if the attempt would end too late, or if the segment may buy nothing.
+func (s *Scheduler) mayStart(seg *Segment, why purpose) bool {
+	if s.now.After(s.freshUntil) {
+		return false
+	}
+	// shed has judged a first attempt's time, and a dispute has no deadline.
+	tooLate := why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0
+	return !tooLate && seg.mayBuy(why)
+}
+
+// placeFirst is place for first attempts, which may cut the top of the ladder.
+func (s *Scheduler) placeFirst(jobs []*job) bool {
+	seg := jobs[0].seg
+	// Jobs before cut are dropped once the rest find a worker. Until then the shortage may pass.
+	kept := s.uncut(jobs)
+	cut := len(jobs) - len(kept)
+	if len(kept) == 0 || len(kept) == 1 && s.catchUpOnReferee(kept[0]) {
+		s.drop(jobs[:cut])
+		return true
+	}
+	for i := cut; i < len(jobs); i++ {
+		seg.setPricedJobs(len(jobs) - cut)
+		started, mustRead := s.tryToStart(jobs[i:], purposeFirst)
+		switch {
+		case started:
+			s.drop(jobs[:cut])
+			return true
+		case mustRead:
+			return false
+		case s.lacksRoom(seg, cost(jobs[i:], purposeFirst)):
+			s.noRoom(seg)
+			if !s.takesScraps(seg) {
+				return s.leaveStranded(jobs[:i], purposeFirst) // The rest wait for room.
+			}
+			cut = i + 1
+		}
+	}
+	if cut == len(jobs) && seg.hasMoreThan(jobs) {
+		s.drop(jobs)
+		return true
+	}
+	resetReadBy(jobs...)
+	return s.leaveStranded(jobs, purposeFirst)
+}
+
+// tryToStart gives a worker the first of the jobs, and as many more as it should take. mustRead says that links must be read first.
+func (s *Scheduler) tryToStart(jobs []*job, why purpose) (started, mustRead bool) {
+	w, taken := s.choose(jobs, why)
+	if w == nil {
+		return false, false
+	}
+	if s.awaitsReading(taken) {
+		return false, true
+	}
+	return s.start(w, taken, why), false
+}
+
+// setPricedJobs does nothing once the segment has had an attempt, since that fixed its price.
+func (seg *Segment) setPricedJobs(count int) {
+	if len(seg.history) == 0 {
+		seg.priced = count
+	}
 }
 
 func (s *Scheduler) noRoom(seg *Segment) {
@@ -252,27 +303,19 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		w := pool[i]
 		if !s.available(w) || room(w) < min(needed, w.load.Capacity) || !jobs[0].allows(w) {
 			continue
-		} else if why == purposeFirst && s.uncheckable(seg, w) {
+		}
+		if why == purposeFirst && s.uncheckable(seg, w) {
 			seg.NoChecker = true
 			continue
 		}
 		some := w.share(jobs, why, room(w))
 		used, added := w.lineShares(some)
 		score := s.score(w, seg, used, added) + float64(len(jobs)-len(some))
-		switch {
-		case len(s.engines) > 1 && !s.hasReferee(w.Engine):
-			score += 2 // Only a referee on its engine can convict it.
-		case w.onTrial() && (why != purposeCheck || s.hedging(jobs[0])):
-			score += 2
-		case seg.InParts && !w.MakesParts:
-			score += 2 // The segment would have no parts.
-		case w.probation > 0 && why == purposeFirst && s.trials < 1:
-			score += trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
-		case why != purposeCheck && s.reservedFrom(seg, w):
-			score++
+		switch handicap := s.handicap(w, jobs[0], why); {
+		case handicap > 0:
+			score += handicap
 		case used+added > 1: // Its score says so, and it uses up no choice.
-		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w),
-			why == purposeCheck && seg.halfIn() && slices.ContainsFunc(w.attempts, (*attempt).startedLate):
+		case s.looksSlow(w, seg, why):
 			// Others' boasts can make a worker look slow.
 			if slowChecks++; why == purposeCheck && slowChecks > fewChoices {
 				return w, some
@@ -288,6 +331,32 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		}
 	}
 	return best, taken
+}
+
+// handicap is what a worker's engine, record or price adds to its score. It is 0 if there is nothing against it.
+func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
+	switch {
+	case len(s.engines) > 1 && !s.hasReferee(w.Engine):
+		return 2 // Only a referee on its engine can convict it.
+	case w.onTrial() && (why != purposeCheck || s.hedging(j)):
+		return 2
+	case j.seg.InParts && !w.MakesParts:
+		return 2 // The segment would have no parts.
+	case w.probation > 0 && why == purposeFirst && s.trials < 1:
+		return trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
+	case why != purposeCheck && s.reservedFrom(j.seg, w):
+		return 1
+	}
+	return 0
+}
+
+func (s *Scheduler) looksSlow(w *Worker, seg *Segment, why purpose) bool {
+	hasSlowCores := w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed
+	if hasSlowCores || !seg.pace.suits(w) {
+		return true
+	}
+	isLateCheck := why == purposeCheck && seg.halfIn()
+	return isLateCheck && slices.ContainsFunc(w.attempts, (*attempt).startedLate)
 }
 
 // startedLate reports whether an attempt began with half of its segment or more. Two such slow each other down.

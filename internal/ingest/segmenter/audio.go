@@ -97,6 +97,22 @@ func placed(frame []byte) bool {
 
 func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 	a := &s.audio
+	data := a.joinAndStamp(pes)
+	if err := a.checkClock(); err != nil {
+		return err
+	}
+	a.run = audioLength(data)
+	if s.framer.silence >= releaseAfter {
+		if err := s.releaseFrames(); err != nil {
+			return err
+		}
+	}
+	s.framer.silence += a.run
+	return s.addADTSFrames(data, pes.Untimed)
+}
+
+// joinAndStamp returns a packet's data, after the start of any frame that it completes. It sets due to the time at which that data begins.
+func (a *audioTrack) joinAndStamp(pes mpegts.Frame) []byte {
 	data := pes.Data
 	if len(a.rest) > 0 {
 		data = slices.Concat(a.rest, pes.Data)
@@ -112,24 +128,34 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 			a.due -= f.duration
 		}
 	}
+	return data
+}
+
+// checkClock fails once many messages in a row are stamped far later than the audio before them ends.
+func (a *audioTrack) checkClock() error {
 	step := min(a.due-a.stamped, length)
-	if a.stamped = a.due; step < tooFast*a.run || a.run == 0 {
+	a.stamped = a.due
+	if step < tooFast*a.run || a.run == 0 {
 		a.hurried = 0
-	} else if a.hurried++; a.hurried > maxHurried {
+		return nil
+	}
+	a.hurried++
+	if a.hurried > maxHurried {
 		return fmt.Errorf("the timestamps run %d times faster than the audio that they stamp; check the encoder's time base", (step+a.run/2)/a.run)
 	}
-	a.run = audioLength(data)
-	if s.framer.silence >= releaseAfter {
-		if err := s.releaseFrames(); err != nil {
-			return err
-		}
-	}
-	s.framer.silence += a.run
-	for searching, follows := false, pes.Untimed; len(data) >= adtsHeaderBytes; {
+	return nil
+}
+
+// addADTSFrames passes on each whole frame in data, and keeps the rest. untimed says that the first has no timestamp of its own.
+func (s *Segmenter) addADTSFrames(data []byte, untimed bool) error {
+	a, searching := &s.audio, false
+	for len(data) >= adtsHeaderBytes {
 		f, size := readADTS(data)
 		// After a loss the PES packet may start inside a frame, where one header may be chance.
-		if searching = size == 0 || searching && !framed(data); searching {
-			if data, a.noise = data[1:], a.noise+1; a.noise > maxAudioNoise {
+		searching = size == 0 || searching && !framed(data)
+		if searching {
+			data = data[1:]
+			if a.noise++; a.noise > maxAudioNoise {
 				return errNotADTS
 			}
 			continue
@@ -138,19 +164,19 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 			break
 		}
 		a.noise = 0
-		if a.unplaced++; placed(data[:size]) {
+		if placed(data[:size]) {
 			a.unplaced = 0
-		} else if a.unplaced > 2 { // Fewer may be damage.
+		} else if a.unplaced++; a.unplaced > 2 { // Fewer may be damage.
 			return errLayout
 		}
 		// A copy, or one frame would keep the whole PES packet in memory.
-		frame := repair.Frame{Codec: mpegts.AAC, Sound: bytes.Clone(data[:size]), Length: f.duration, PTS: a.due.Stamp(), DTS: a.due.Stamp(), Untimed: follows}
+		frame := repair.Frame{Codec: mpegts.AAC, Sound: bytes.Clone(data[:size]), Length: f.duration, PTS: a.due.Stamp(), DTS: a.due.Stamp(), Untimed: untimed}
 		data, a.due = data[size:], a.due+f.duration
 		s.counter.untold.Sounds++
 		if err := s.repairer.Add(frame, a.run); err != nil {
 			return err
 		}
-		follows = true
+		untimed = true
 	}
 	a.rest = bytes.Clone(data)
 	return nil

@@ -55,13 +55,10 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		return err
 	}
 	s.admitLate(&f)
-	// B-frames that are shown before an earlier frame stay with it, on the old clock.
-	jumped := in.Clock != s.clock && (!v.begun() || in.Clock != v.clock && (in.Key || f.pts > v.top))
-	if jumped || in.Clock == s.clock {
-		v.clock = in.Clock
-	}
+	jumped := s.followClock(&in, &f)
+	afterBreak := jumped || v.skippedTo && v.unshown() == 0
 	switch {
-	case changed, (jumped || v.skippedTo && v.unshown() == 0) && in.Key && !v.leadsTo(&in, &f):
+	case changed, afterBreak && in.Key && !v.leadsTo(&in, &f):
 		err = s.joinVideo(&f)
 	case jumped, s.outgrown(&in, &f):
 		v.order(&f)
@@ -70,21 +67,7 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		s.drop(onePicture, BeforeKeyframe) // It needs a GOP that never came.
 		return nil
 	default:
-		if v.leadsFirstKey(&f) && (!v.inFirstGOP(&f) || v.followsFirstKey(&in)) {
-			f.pts = v.frames[0].pts
-		}
-		if v.unshown() > 0 {
-			f.pts = max(f.pts, s.start-slack)
-		}
-		if s.open != nil && s.open.hasVideo {
-			f.pts = max(f.pts, s.open.keyTime) // It is too late to send the GOP before.
-		}
-		v.unsteady = v.unsteady || s.cutEarly && f.pts <= v.shown
-		if v.order(&f); f.pts > v.top {
-			err = s.cutBefore(&f)
-		} else {
-			err = s.cutAmongBFrames(&f)
-		}
+		err = s.continueVideo(&in, &f)
 	}
 	if err == nil && v.unshown() == 0 {
 		err = s.resumeVideo(&f)
@@ -92,11 +75,56 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	if err != nil {
 		return err
 	}
+	if jumped {
+		s.clock, s.offset = in.Clock, in.Offset
+		s.broken = s.broken || s.tracks != tracks{}
+	}
+	return s.keepFrame(&in, f)
+}
+
+// followClock notes which of the sender's clocks a frame is on, and reports whether the timeline must jump to that.
+func (s *Segmenter) followClock(in *picture, f *videoFrame) (jumped bool) {
+	v := &s.video
+	if in.Clock == s.clock {
+		v.clock = in.Clock
+		return false
+	}
+	// B-frames that are shown before an earlier frame stay with it, on the old clock.
+	shownEarlier := !in.Key && f.pts <= v.top
+	if v.begun() && (in.Clock == v.clock || shownEarlier) {
+		return false
+	}
+	v.clock = in.Clock
+	return true
+}
+
+// continueVideo moves a frame to a time at which it can still be shown, and makes the cuts that are due before it.
+func (s *Segmenter) continueVideo(in *picture, f *videoFrame) error {
+	v := &s.video
+	if v.leadsFirstKey(f) && (!v.inFirstGOP(f) || v.followsFirstKey(in)) {
+		f.pts = v.frames[0].pts
+	}
+	if v.unshown() > 0 {
+		f.pts = max(f.pts, s.start-slack)
+	}
+	if s.open != nil && s.open.hasVideo {
+		f.pts = max(f.pts, s.open.keyTime) // It is too late to send the GOP before.
+	}
+	if s.cutEarly && f.pts <= v.shown {
+		v.unsteady = true
+	}
+	v.order(f)
+	if f.pts > v.top {
+		return s.cutBefore(f)
+	}
+	return s.cutAmongBFrames(f)
+}
+
+// keepFrame adds a frame to the track, once the cuts before it are made.
+func (s *Segmenter) keepFrame(in *picture, f videoFrame) error {
+	v := &s.video
 	if v.begun() {
 		v.order(&f) // A cut may have held a picture.
-	}
-	if jumped {
-		s.clock, s.offset, s.broken = in.Clock, in.Offset, s.broken || s.tracks != tracks{}
 	}
 	if in.Key {
 		v.codec, v.picture, v.coding = in.codec, in.Picture, in.Coding

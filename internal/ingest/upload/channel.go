@@ -292,31 +292,24 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 	if f.leftover && !c.history.wantsLeftover(v, f.arrival.at) {
 		return reply{}, refuseLeftover(confirmed)
 	}
-	if v != repeat && v != start {
-		if err := c.awaitTwin(f); err != nil {
-			return reply{}, err
-		}
+	if err := c.awaitRivals(f, v, confirmed); err != nil {
+		return reply{}, err
 	}
-	if v == stranger {
-		if err := c.contend(f, confirmed); err != nil {
-			return reply{}, err
-		}
-	}
-	waited := c.server.Awake().Sub(f.readAt)
+	outOfPatience := c.server.Awake().Sub(f.readAt) > patience
 	orderedOff := f.contended && c.history.endedByOrder()
-	waitsInVain := (v == later || v == stranger) && (c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || waited > patience)
-	refused := v == ousted || orderedOff || waitsInVain
-	if waited <= patience && c.mustYield(f, v) {
+	refused := v == ousted || orderedOff || c.waitsInVain(f, v, outOfPatience)
+	if !outOfPatience && c.mustYield(f, v) {
 		return reply{}, errNotYet
 	}
-	if !refused && (v == later || v == stranger || v == skipped || v == start && f.named.Number > 0) {
+	if !refused && mayFollowMissingFiles(f, v) {
 		if err := c.awaitMissing(f, v, confirmed); err != nil {
 			return reply{}, err
 		}
 	}
 	joins := v == next || v == later
+	routine := joins && !refused && c.running() // Anything else needs a history that the playlist group has confirmed.
 	switch {
-	case !confirmed && (refused || !joins || !c.running()):
+	case !confirmed && !routine:
 		return reply{}, errUnconfirmed
 	case refused:
 		o := c.history.refuse(f.described, time.Now())
@@ -331,6 +324,35 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return c.join(f)
 	}
 	return c.start(f)
+}
+
+// awaitRivals returns nil once a file need not wait to be told apart from another sender's.
+func (c *channel) awaitRivals(f *file, v verdict, confirmed bool) error {
+	if v == repeat || v == start {
+		return nil
+	}
+	if err := c.awaitTwin(f); err != nil {
+		return err
+	}
+	if v == stranger {
+		return c.contend(f, confirmed)
+	}
+	return nil
+}
+
+// waitsInVain reports whether a file waits for a turn that will not come.
+func (c *channel) waitsInVain(f *file, v verdict, outOfPatience bool) bool {
+	if v != later && v != stranger {
+		return false
+	}
+	return c.history.outrun(&f.described, v, f.arrival.at, time.Now()) || outOfPatience
+}
+
+func mayFollowMissingFiles(f *file, v verdict) bool {
+	if v == start {
+		return f.named.Number > 0
+	}
+	return v == later || v == stranger || v == skipped
 }
 
 // contend notes that a stranger waits for the channel. An order to end holds for it only if it came before that, which the playlist group must confirm.

@@ -60,7 +60,11 @@ func (s *Server) awaitServing(r *request) bool {
 	c := s.holdChannel(r.Channel)
 	defer c.release()
 	number, began := c.leftovers.Add(1), s.Awake()
-	for pace.Sleep(s.serving, askEvery) && s.Awake().Sub(began) < patience && c.leftovers.Load()-number < maxLeftovers {
+	for pace.Sleep(s.serving, askEvery) {
+		newerLeftovers := c.leftovers.Load() - number
+		if s.Awake().Sub(began) >= patience || newerLeftovers >= maxLeftovers {
+			return false
+		}
 		if _, err := s.Pipeline.Authorize(r.ctx, r.Request); !errors.Is(err, ingest.ErrSentAway) {
 			return err == nil
 		}

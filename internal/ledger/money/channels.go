@@ -135,11 +135,13 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 				return err
 			}
 		}
-		if changed.Deleted = c.Deleted || r.Delete; r.Suspended != nil {
+		changed.Deleted = c.Deleted || r.Delete
+		if r.Suspended != nil {
 			changed.Suspended = *r.Suspended
 		}
 		if r.End || r.Delete || r.GetSuspended() {
-			if changed.Ends++; s.since(version5) && s.hooks.Ending != nil {
+			changed.Ends++
+			if s.since(version5) && s.hooks.Ending != nil {
 				s.hooks.Ending(c.Name)
 			}
 		}

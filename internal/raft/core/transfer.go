@@ -70,7 +70,9 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		if mayStay && c.cpu.busy >= fullPercent && p.busy >= fullPercent {
 			continue // A handover has every gateway send its open commands again, which neither can afford.
 		}
-		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && !c.outrun(p) && !c.tooSlow(p) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
+		settled := c.ticks-p.fitSince >= settleTicks
+		caughtUp := pr.RecentActive && pr.Match+closeEntries >= g.state.Commit
+		if settled && caughtUp && !c.tooFew(p.reach) && !c.outrun(p) && !c.tooSlow(p) {
 			return id
 		}
 		if leaving && pr.Match > best {

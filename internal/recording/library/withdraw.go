@@ -56,7 +56,7 @@ func (l *Library) withdrawFromNewest(
 			failures = errors.Join(failures, err)
 		case head.Written < earliest:
 			return failures
-		case !ref.IsClip() && !head.Deleted && !slices.ContainsFunc(withdrawals, func(w recording.Withdrawal) bool { return w.Before(head.Next) }):
+		case !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.Next):
 			return failures // It ended before them all, as older recordings did.
 		case isUnfinishedClip(head) && now < head.Written+uint64(fillLimit.Milliseconds()):
 			failures = errors.Join(failures, errClipUnfinished)
@@ -67,6 +67,10 @@ func (l *Library) withdrawFromNewest(
 	return failures
 }
 
+func anyBefore(withdrawals []recording.Withdrawal, cursor recording.Cursor) bool {
+	return slices.ContainsFunc(withdrawals, func(w recording.Withdrawal) bool { return w.Before(cursor) })
+}
+
 func (l *Library) withdrawFrom(ctx context.Context, head *recording.Head, withdrawals []recording.Withdrawal) error {
 	var found []proof.Withdrawn
 	for index := range slices.Backward(head.Pages) {
@@ -75,7 +79,7 @@ func (l *Library) withdrawFrom(ctx context.Context, head *recording.Head, withdr
 			return err
 		}
 		found = append(found, head.StillToWithdraw(index*proof.PageEntries, page, withdrawals)...)
-		if !slices.ContainsFunc(withdrawals, func(w recording.Withdrawal) bool { return w.Before(page[0].Cursor) }) {
+		if !anyBefore(withdrawals, page[0].Cursor) {
 			break
 		}
 	}

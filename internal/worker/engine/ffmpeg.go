@@ -138,21 +138,9 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		if err := e.vouch(); err != nil {
 			return 0, false, err
 		}
-		profiles := make([]proof.Profile, len(outputs))
-		for i := range outputs {
-			profiles[i] = outputs[i].Profile
-		}
-		stages := e.recipe.stages(profiles)
-		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
-		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace, Yield: p.yield, PixelRate: e.recipe.sourcePixelRate()}
-		p.write(e.recipe.inputHeader())
-		e.pipeline.Store(p)
+		p = e.startPipeline(ctx, outputs)
 	}
-	if !e.ended && source.whole != nil {
-		e.ffmpeg.turns.Whole(&e.turn, source.prefix.Ms-e.finishedMs)
-	} else if source.prefix.Ms > e.newest.ms {
-		e.ffmpeg.turns.Chunk(&e.turn, turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, outputs[0].InParts))
-	}
+	e.askForTurn(source, outputs[0].InParts)
 	if err := e.feed(p, source); err != nil {
 		return 0, false, err
 	}
@@ -165,37 +153,75 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	}
 	// An ffmpeg that is interrupted also says that it has finished, so its exit is waited for unless every frame is there.
 	done := exited || saidAll && e.ended && e.hasAll(source, outputs, encoded)
-	least := maxEncoded
+	least := maxEncoded // The fewest source frames that any wanted rendition has finished.
 	for i := range outputs {
 		o := &outputs[i]
 		if exited {
-			due := e.due(source, o.Profile)
-			if !e.ended || len(encoded[i]) == 0 {
-				return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
-			}
-			// Where timestamps disagree with the bitstream's order, a cap may leave ffmpeg a frame more or less. That is no damage.
-			if p.concealed || len(encoded[i]) != due && due == e.due(source, proof.Profile{}) {
-				o.stamp = &validate.ConcealedStamp
-			}
-		}
-		if o.Ctx.Err() == nil {
-			picked := source.picked(o.Profile)
-			if err := e.take(&e.tracks[i], encoded[i], done, picked, source, o); err != nil {
+			if err := e.judgeDamage(source, o, len(encoded[i]), p.concealed); err != nil {
 				return 0, false, err
 			}
-			least = min(least, finished(source.kept(), picked, len(encoded[i])))
 		}
+		if o.Ctx.Err() != nil {
+			continue
+		}
+		picked := source.picked(o.Profile)
+		if err := e.take(&e.tracks[i], encoded[i], done, picked, source, o); err != nil {
+			return 0, false, err
+		}
+		least = min(least, finished(source.kept(), picked, len(encoded[i])))
 	}
-	for len(e.milestones) > 0 && e.milestones[0].reached(p, least, len(encoded[0]) > 0) {
+	e.passMilestones(p, least, len(encoded[0]) > 0)
+	if outputs[0].InParts {
+		p.setPartDue(turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, true) <= partAwaitedMs)
+	}
+	return e.finishedMs, done, nil
+}
+
+func (e *ffmpegEncoder) startPipeline(ctx context.Context, outputs []output) *pipeline {
+	profiles := make([]proof.Profile, len(outputs))
+	for i := range outputs {
+		profiles[i] = outputs[i].Profile
+	}
+	stages := e.recipe.stages(profiles)
+	p := e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake)
+	e.tracks = make([]track, len(outputs))
+	e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace, Yield: p.yield, PixelRate: e.recipe.sourcePixelRate()}
+	p.write(e.recipe.inputHeader())
+	e.pipeline.Store(p)
+	return p
+}
+
+// askForTurn says how urgent the encoder's work is, if the source has ended or grown since the last call.
+func (e *ffmpegEncoder) askForTurn(source *arrival, inParts bool) {
+	if !e.ended && source.whole != nil {
+		e.ffmpeg.turns.Whole(&e.turn, source.prefix.Ms-e.finishedMs)
+	} else if source.prefix.Ms > e.newest.ms {
+		e.ffmpeg.turns.Chunk(&e.turn, turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, inParts))
+	}
+}
+
+// judgeDamage is for a rendition of which ffmpeg made so many frames before it exited. It refuses the source, or stamps an output that hides damage.
+func (e *ffmpegEncoder) judgeDamage(source *arrival, o *output, frames int, concealed bool) error {
+	due := e.due(source, o.Profile)
+	if !e.ended || frames == 0 {
+		return fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, frames, due)
+	}
+	// Where timestamps disagree with the bitstream's order, a cap may leave ffmpeg a frame more or less. That is no damage.
+	uncapped := proof.Profile{}
+	if concealed || frames != due && due == e.due(source, uncapped) {
+		o.stamp = &validate.ConcealedStamp
+	}
+	return nil
+}
+
+// passMilestones brings finishedMs up to date, and gives up the turn if no work is left.
+func (e *ffmpegEncoder) passMilestones(p *pipeline, finishedFrames int, hasOutput bool) {
+	for len(e.milestones) > 0 && e.milestones[0].reached(p, finishedFrames, hasOutput) {
 		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
 	}
 	if len(e.milestones) == 0 {
 		e.ffmpeg.turns.Idle(&e.turn)
 	}
-	if outputs[0].InParts {
-		p.setPartDue(turns.LeftMs(source.header.NominalMs, source.prefix.Ms, e.finishedMs, true) <= partAwaitedMs)
-	}
-	return e.finishedMs, done, nil
 }
 
 // vouchForParts asks once more when the processes have loaded their files, because parts are signed before the run ends.
