@@ -92,9 +92,13 @@ func TestReplayOfAnOldBroadcastChangesNothing(t *testing.T) {
 
 // encodeClip starts an encoder that sends two minutes of the clip in real time.
 func encodeClip(t *testing.T, rtmpURL string) *cluster.Process {
+	return encodeClipAs(t, "flv", rtmpURL)
+}
+
+func encodeClipAs(t *testing.T, format, url string) *cluster.Process {
 	recording := filepath.Join(t.TempDir(), "clip.ts")
 	require.NoError(t, os.WriteFile(recording, clipSegments(60).Bytes(), 0o600))
-	return background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", "flv", rtmpURL))
+	return background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", recording, "-c", "copy", "-f", format, url))
 }
 
 func TestEncodersThatReplaceEachOtherContinueOnePlaylist(t *testing.T) {

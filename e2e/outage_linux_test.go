@@ -91,9 +91,11 @@ func TestGatewayThatIsCutOffPassesItsEncodersOnAndSendsUploadersAway(t *testing.
 			}
 			bought := n.attempts(cutOff, "first")
 			require.Regexp(t, "503.*"+told, uploadClip(bounded(t), cutOff, upload.StreamKey, 1))
-			late := n.createChannel("late")
-			encodeClip(t, cutOff.RTMPURL(late.StreamKey))
-			awaitPlaylist(t, healthy.PlaylistURL(late.Name), "240p", "a new encoder's first segment", func(*m3u8.Media) bool { return true })
+			for format, url := range map[string]func(key string) string{"flv": cutOff.RTMPURL, "mpegts": cutOff.SRTURL} {
+				late := n.createChannel("late-" + format)
+				encodeClipAs(t, format, url(late.StreamKey))
+				awaitPlaylist(t, healthy.PlaylistURL(late.Name), "240p", "the first segment of "+late.Name, func(*m3u8.Media) bool { return true })
+			}
 			require.Equal(t, bought, n.attempts(cutOff, "first"))
 			require.Error(t, cutOff.Ready(t.Context()))
 			require.NoError(t, uploadClip(bounded(t), healthy, upload.StreamKey, 2))

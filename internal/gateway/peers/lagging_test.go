@@ -2,6 +2,7 @@ package peers
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,26 @@ func TestASlowGatewayMovesItsChannelsToAQuickOneThatHasRoom(t *testing.T) {
 	require.True(t, s.cameBack(header("a", 2)), "its next segment")
 	require.False(t, s.cameBack(header("b", 2)), "one that moved, and has returned since")
 	require.Empty(t, s.quicker(after(betweenMoves(channels)), header("c", 1), slowWait/2, channels), "once it is quick again")
+}
+
+func TestASenderThatBringsARefusedSegmentBackIsNotRefusedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &Watch{survey: newSurvey()}
+		w.MeanWait, w.Channels = func() time.Duration { return slowWait }, func() int { return channels }
+		refer := func(channel string, position proof.Position, whole bool) error {
+			time.Sleep(slowFor)
+			w.survey.note(time.Now(), "quick", waiting(0, 100))
+			return w.ReferIfLagging(header(channel, position), whole)
+		}
+		require.NoError(t, refer("a", 0, false), "it has only just turned slow")
+		for channel, comesBackWhole := range map[string]bool{"a": false, "b": true} {
+			require.ErrorIs(t, refer(channel, 1, false), errLagging)
+			require.NoError(t, refer(channel, 1, comesBackWhole))
+			require.NoError(t, refer(channel, 2, false), "its next segment")
+		}
+		require.ErrorIs(t, refer("c", 1, false), errLagging)
+		require.ErrorIs(t, refer("c", 2, false), errLagging, "one that moved, and has returned since")
+	})
 }
 
 func TestNoChannelMovesWhileAllGatewaysAreSlow(t *testing.T) {

@@ -20,7 +20,8 @@ func (s *Scenario) check() error {
 	need(s.MergedSegments > 0, "merged_segments must be above 0")
 	need(n.Gateways >= 2, "network.gateways must be at least 2, since two hold each segment")
 	need(n.Ledgers > 0 && n.PlaylistGroups > 0 && n.RefereeSlots > 0 && n.Referees >= 0, "network needs ledgers, playlist_groups and referee_slots above 0")
-	need(n.Ingests >= 0, "network.ingests cannot be negative")
+	hasEncoders := s.RealVideo() || s.hasExternalChannels()
+	need(n.Ingests == 0 || n.Ingests > 0 && hasEncoders, "network.ingests must be 0, or more with channels that are external or of real video, since only those have encoders")
 	need(n.MTU >= 1280 && n.MTU <= 65535, "network.mtu must be from 1280 to 65535")
 	need(len(s.Service.Ms) == len(proof.DefaultLadder()), "service.ms needs %d times, one for each rendition", len(proof.DefaultLadder()))
 	need(s.Settings.CheckPercent >= 5 && s.Settings.CheckPercent <= 100, "settings.check_percent must be from 5 to 100")
@@ -71,4 +72,13 @@ func (s *Scenario) check() error {
 	s.checkMishaps(need)
 	s.checkTargets(need)
 	return errors.Join(errs...)
+}
+
+func (s *Scenario) hasExternalChannels() bool {
+	for _, g := range s.Channels {
+		if g.External {
+			return true
+		}
+	}
+	return false
 }

@@ -2,9 +2,11 @@ package hugepages
 
 import (
 	"bytes"
+	"runtime/debug"
 	"testing"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +26,19 @@ func TestOnlyMemoryThatIsNearlyAllInUseGetsHugePages(t *testing.T) {
 
 	require.NoError(t, unix.Madvise(memory[hugeBytes/2:][:hugeBytes], unix.MADV_DONTNEED))
 	require.Equal(t, []region{last}, all.denseParts(), "memory that was given back stays so")
+}
+
+func TestMemoryThatTheRuntimeDoesNotKnowCountsAgainstItsLimit(t *testing.T) {
+	const resident = 64 << 20
+	mapped, err := unix.Mmap(-1, 0, resident, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_POPULATE)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapped)) }()
+	self, err := procfs.Self()
+	require.NoError(t, err)
+
+	original := debug.SetMemoryLimit(16 * resident)
+	defer debug.SetMemoryLimit(original)
+	require.False(t, nearMemoryLimit(self))
+	debug.SetMemoryLimit(resident / 4 * 5)
+	require.True(t, nearMemoryLimit(self))
 }
