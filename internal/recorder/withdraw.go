@@ -47,7 +47,8 @@ func (c *channel) noteWithdrawal(w recording.Withdrawal) {
 // may go on through one. So each is withdrawn in every epoch since its broadcast began, and in none before.
 func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 	lastFed := c.withdrawals.fedSince
-	if c.withdrawals.fedSince = nil; len(change.Withdrawals) == 0 {
+	if len(change.Withdrawals) == 0 {
+		c.withdrawals.fedSince = nil
 		return
 	}
 	c.withdrawals.fedSince = map[playlist.WrongOutput]playlist.Time{}
@@ -61,7 +62,7 @@ func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 			continue
 		}
 		w := withdrawalIn(feed.RestoreEpoch, wrong)
-		if fed.Position >= change.Oldest {
+		if stillInPlaylist := fed.Position >= change.Oldest; stillInPlaylist {
 			// A playlist keeps an entry for under a minute, but longer while its encoder is away or the ledger is down.
 			w.ListedAfter = uint64(max(feed.UnixMs-time.Hour.Milliseconds(), 0))
 		}

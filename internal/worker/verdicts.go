@@ -88,7 +88,7 @@ func (w *worker) announceKept() {
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
-// Its file stays until the ledger has both convicted the worker and withdrawn the output.
+// Its file stays until the ledger has answered about both the conviction and the withdrawal.
 // awaitFile returns once the verdict's file is no longer being written.
 func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFile func()) {
 	w.mu.Lock()
@@ -98,23 +98,35 @@ func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFil
 		l.sendVerdict(verdict)
 	}
 	w.background.Go(func() {
-		conviction := w.convict(verdict)
-		w.mu.Lock()
-		delete(w.unfiled, verdict)
-		w.mu.Unlock()
-		withdrawn := make(chan bool, 1)
-		go func() { withdrawn <- w.withdrawOutput(&verdict.Claim, evidence.SourceStatement) }()
-		// A worker that is banned already has a conviction for another job.
-		if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
-			evidence.Conviction = conviction.Id
-			w.ledger.Deposit(w.alive, evidence)
+		answered := w.tellLedger(verdict, evidence)
+		awaitFile()
+		if !answered {
+			return
 		}
-		if awaitFile(); <-withdrawn && (conviction != nil || w.alive.Err() == nil) {
-			if err := os.RemoveAll(w.verdictFile(verdict)); err != nil {
-				slog.Warn("could not remove a verdict that the ledger has", "error", err)
-			}
+		if err := os.RemoveAll(w.verdictFile(verdict)); err != nil {
+			slog.Warn("could not remove a verdict that the ledger has", "error", err)
 		}
 	})
+}
+
+// tellLedger has the worker convicted and its output withdrawn. It reports false if the referee has stopped first.
+func (w *worker) tellLedger(verdict *work.Verdict, evidence *pb.Evidence) (answered bool) {
+	conviction := w.convict(verdict)
+	w.mu.Lock()
+	delete(w.unfiled, verdict)
+	w.mu.Unlock()
+
+	withdrawalAnswered := make(chan bool, 1)
+	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence.SourceStatement) }()
+	// A worker that is banned already has a conviction for another job.
+	if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
+		evidence.Conviction = conviction.Id
+		w.ledger.Deposit(w.alive, evidence)
+	}
+	if !<-withdrawalAnswered {
+		return false
+	}
+	return conviction != nil || w.alive.Err() == nil // While the referee runs, no conviction means a refusal.
 }
 
 func (l *link) sendVerdict(verdict *work.Verdict) {

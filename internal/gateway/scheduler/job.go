@@ -74,38 +74,54 @@ func (j *job) onTime() bool { return j.has((*task).onTime) }
 
 // nextTask names the next task that the job needs. It counts on none that lags by more than is borne, or whose output cannot be listed.
 func (s *Scheduler) nextTask(j *job, borne lag) (why purpose, lacking bool) {
-	var counted *task
-	var enough, referee, dispute, lagging bool
-	for _, t := range j.tasks {
-		switch {
-		case t.state == running && t.lag > borne:
-			lagging = true
-		case t.state != running && t.state != delivered:
-		case t.worker.Referee:
-			referee = true
-			dispute = dispute || t.purpose == purposeDispute && t.state == running
-		default:
-			if counted == nil {
-				counted = t
-			}
-			enough = enough || t.unsampled && !j.unheard || t.worker.Operator != counted.worker.Operator
-		}
-	}
+	has := j.countTasks(borne)
+	awaitsRuling := func() bool { return j.has((*task).isAccused) || j.closed() && j.has((*task).isDoubted) }
 	switch {
-	case j.mistrials > 0 && !j.closed() && !referee && j.refereeFailures == 0:
+	case j.mistrials > 0 && !j.closed() && !has.referee && j.refereeFailures == 0:
 		return purposeReferee, true // The rendition need not wait for a ruling.
-	case !dispute && (j.has((*task).isAccused) || j.closed() && j.has((*task).isDoubted)):
+	case !has.dispute && awaitsRuling():
 		return purposeDispute, true
-	case j.closed() || referee:
+	case j.closed() || has.referee:
 		return 0, false
-	case j.disputed, j.spot, j.unheard && !j.noReferee && counted != nil, j.awaitsLastWord() && s.hasReferee(j.engine):
+	case j.disputed, j.spot, j.unheard && !j.noReferee && has.worker, j.awaitsLastWord() && s.hasReferee(j.engine):
 		return purposeReferee, true
-	case counted != nil:
-		return purposeCheck, !enough
-	case lagging:
+	case has.worker:
+		return purposeCheck, !has.enoughChecks
+	case has.laggard:
 		return purposeHedge, !j.seg.unwanted
 	}
 	return purposeFirst, true
+}
+
+// countedTasks says what a job has among its tasks that are running or delivered.
+type countedTasks struct {
+	// These say that it has one by a worker, one by a referee, and a dispute that is being heard.
+	worker, referee, dispute bool
+	// enoughChecks says that a worker's task needs no check, or that two operators have the job.
+	enoughChecks bool
+	// laggard says that one lags by more than is borne. That one counts for nothing else.
+	laggard bool
+}
+
+func (j *job) countTasks(borne lag) (has countedTasks) {
+	var first *task
+	for _, t := range j.tasks {
+		switch {
+		case t.state == running && t.lag > borne:
+			has.laggard = true
+		case t.state != running && t.state != delivered:
+		case t.worker.Referee:
+			has.referee = true
+			has.dispute = has.dispute || t.purpose == purposeDispute && t.state == running
+		default:
+			if first == nil {
+				first, has.worker = t, true
+			}
+			needsNoCheck := t.unsampled && !j.unheard
+			has.enoughChecks = has.enoughChecks || needsNoCheck || t.worker.Operator != first.worker.Operator
+		}
+	}
+	return has
 }
 
 // awaitsLastWord reports whether the source may be damaged, and no more workers will try it.

@@ -90,7 +90,8 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	}
 	// Copies arrive from all peers at once, so each takes its room before it is read.
 	defer s.Release(int64(total))
-	if s.reserved.Add(int64(total)); s.offered().spare() <= 0 {
+	s.reserved.Add(int64(total))
+	if s.offered().spare() <= 0 {
 		return false, nil
 	}
 	seg := &segment{
@@ -107,6 +108,22 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	// A frozen peer would keep the room, and its copy would pass for a sign of a full link.
 	stalled := time.AfterFunc(hangUpAfter, conn.Close)
 	defer stalled.Stop()
+	if whole, err := s.readBlobs(conn, &m, seg, stalled); !whole {
+		return false, err
+	}
+	if !seg.sound() {
+		return false, errors.New("a copy has a slice of bytes that it lacks")
+	}
+	if !s.cache.hold(seg) {
+		return false, nil
+	}
+	s.cache.absorbParts(seg)
+	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
+	return !s.draining.Load(), nil
+}
+
+// readBlobs fills in a copy's blobs, and puts stalled off while bytes come. It reports false, with no error, if one that was not sent is not held either.
+func (s *Store) readBlobs(conn *transport.Conn, m *copyRequest, seg *segment, stalled *time.Timer) (whole bool, _ error) {
 	lastHeartbeat := time.Now()
 	for i, b := range m.blobs {
 		if b.held {
@@ -130,13 +147,5 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 			}
 		}
 	}
-	if !seg.sound() {
-		return false, errors.New("a copy has a slice of bytes that it lacks")
-	}
-	if !s.cache.hold(seg) {
-		return false, nil
-	}
-	s.cache.absorbParts(seg)
-	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
-	return !s.draining.Load(), nil
+	return true, nil
 }

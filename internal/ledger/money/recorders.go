@@ -31,7 +31,7 @@ func (s *state) earlierEpochs() []uint64 {
 		epochs = append(epochs, restoreEpochOf(life))
 	}
 	epochs = slices.Compact(epochs) // An upgrade begins a life, but no epoch.
-	return epochs[:len(epochs)-1]
+	return epochs[:len(epochs)-1]   // The last is the present one.
 }
 
 // RecordedChannel returns a channel's record, which must not be changed, or nil unless it has a setting for recording.

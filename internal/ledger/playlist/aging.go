@@ -110,12 +110,7 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	ch.uploadLog.expire(now)
 	ch.expireFates(now)
 	ch.expireLeases(now)
-	overdue := false
-	for i := len(ch.pending) - 1; i >= 0; i-- {
-		if overdue = overdue || ch.pending[i].due() <= now; overdue {
-			ch.gap(now, i)
-		}
-	}
+	ch.giveUpOverdue(now)
 
 	s := &ch.shown
 	old, oldest, next := s.viewHeader, s.oldest(), s.next()
@@ -132,7 +127,9 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 		s.sweep(now, version)
 	}
 	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.bar.Access
-	if !moved && !newParts && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder) {
+	sameEntries := !moved && !newParts && s.oldest() == oldest
+	sameHeader := s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder)
+	if sameEntries && sameHeader {
 		return false
 	}
 	if len(s.listed()) == 0 && len(ch.pending) == 0 {
@@ -143,6 +140,17 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 	}
 	s.revision++
 	return true
+}
+
+// giveUpOverdue makes gaps of the newest pending position that is overdue, and of all before it, unless they are decided.
+func (ch *channel) giveUpOverdue(now Time) {
+	overdue := false
+	for i := len(ch.pending) - 1; i >= 0; i-- {
+		overdue = overdue || ch.pending[i].due() <= now
+		if overdue {
+			ch.gap(now, i)
+		}
+	}
 }
 
 // show moves the decided prefix of pending to the window.

@@ -48,7 +48,8 @@ func (m *Machine) OwesWithdrawal(channel string, w Withdrawal, earlierBroadcast 
 	if earlierBroadcast != 0 {
 		return !m.HasWrongOutput(channel, WrongOutput{w, earlierBroadcast})
 	}
-	return ch.hasBroadcast() && w.Position < ch.next() && ch.mayHaveParts(w.Position) && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
+	mayBeShownInParts := ch.hasBroadcast() && w.Position < ch.next() && ch.mayHaveParts(w.Position)
+	return mayBeShownInParts && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
 }
 
 // HasWrongOutput reports whether one waits for a recorder.
