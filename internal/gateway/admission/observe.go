@@ -18,7 +18,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	defer c.mu.Unlock()
 	span := c.pauses.Tick(now)
 	stalled := c.review(now, span)
-	if span.Paused() && !c.starved() {
+	if span.Paused() && !c.gauges[CPU].late() {
 		c.supply.wokeAt = now
 	}
 

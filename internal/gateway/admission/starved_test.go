@@ -100,3 +100,13 @@ func TestAPauseIsNotTakenForStarvation(t *testing.T) {
 		assert.Zero(t, w.Status().Steps[admission.Refused], pause)
 	}
 }
+
+func TestStarvationIsNotTakenForOnePauseAfterAnother(t *testing.T) {
+	w := busyGateway(800)
+	w.resize(300)
+	for range 3 {
+		w.now = w.now.Add(time.Second)
+		w.run(time.Second)
+	}
+	assert.Greater(t, w.Status().Channels[admission.Refused], 500)
+}
