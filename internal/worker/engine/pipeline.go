@@ -62,11 +62,13 @@ func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake fun
 func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, limits []int) error {
 	var processes []*process
 	var streams []*stream
-	var raw []*os.File
 	// The decoder comes last, because it is given the other processes' inputs.
 	for i, s := range slices.Backward(stages) {
-		if i > 0 {
-			raw = nil
+		var raw []*os.File
+		if isDecoder := i == 0; isDecoder {
+			for _, encoder := range processes {
+				raw = append(raw, encoder.stdin)
+			}
 		}
 		proc, outputs, err := f.startProcess(ctx, p.kill, s.args, len(s.renditions), raw)
 		if err != nil {
@@ -78,11 +80,6 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 			defer outputs[k].Close()
 		}
 		processes = slices.Insert(processes, 0, proc)
-		if i == 1 {
-			for _, encoder := range processes {
-				raw = append(raw, encoder.stdin)
-			}
-		}
 	}
 	p.mu.Lock()
 	p.processes = processes
@@ -96,12 +93,7 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 		if ctx.Err() == nil {
 			p.feed(ctx, f, processes)
 		}
-		for i, proc := range processes {
-			if i > 0 {
-				<-processes[0].finished
-			}
-			endInput(proc.stdin)
-		}
+		endInputs(processes)
 	})
 	sound := true
 	for _, proc := range processes {
@@ -128,6 +120,16 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 		return complaints[0] // The encoders only lost their input.
 	}
 	return errors.Join(complaints...)
+}
+
+// endInputs ends that of the decoder, which is the first process, and those of the encoders once it has finished.
+func endInputs(processes []*process) {
+	for i, proc := range processes {
+		if i > 0 {
+			<-processes[0].finished
+		}
+		endInput(proc.stdin)
+	}
 }
 
 // feed writes the input until it is closed. If the decoder stops reading early, its exit or its outputs say why.
