@@ -99,3 +99,22 @@ func TestANewOwnerGivesUpOnlyThePositionsThatHaveNoFile(t *testing.T) {
 		n.expectStatus(http.StatusOK, 1, 2)
 	})
 }
+
+// A gateway that wakes takes seconds to accept the connections that have queued up. A new file on an open connection overtakes those.
+func TestAFileThatIsStillInAWokenGatewaysBacklogIsNotPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		var background sync.WaitGroup
+		n.expectStatus(http.StatusOK, 0, 0)
+		background.Go(func() { n.inflict(pause, 1, 2500*time.Millisecond) })
+		time.Sleep(2 * time.Second)
+		background.Go(func() { n.expectStatus(http.StatusOK, 1, 1) })
+		time.Sleep(3000 * time.Millisecond)
+		background.Go(func() { n.expectStatus(http.StatusOK, 1, 3) })
+		time.Sleep(1500 * time.Millisecond)
+		n.expectStatus(http.StatusOK, 1, 2)
+		background.Wait()
+		assert.Equal(t, "LLLL", n.listings())
+	})
+}

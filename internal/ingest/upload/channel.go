@@ -67,6 +67,8 @@ type channel struct {
 	// troubled is when the playlist group last failed to answer in time, a file was read late, or the channel was taken from another gateway.
 	// A file that goes missing soon after was probably lost by the network, and so is a gap.
 	troubled time.Time
+	// backlogSeen is when a file that had been held up in a gateway was last taken. The next may be held up too.
+	backlogSeen time.Time
 	// twinsSeen is when two files last differed only in their bytes.
 	twinsSeen time.Time
 	// broadcast cuts the files. cutSerial is that of the last which it was given.
@@ -375,6 +377,8 @@ func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
 	switch {
 	case (v == later || v == stranger) && !c.history.overdue(time.Now()):
 		f.lastCall = time.Time{}
+		return errNotYet
+	case v == later && time.Since(f.arrival.at) < backlogWait && time.Since(c.backlogSeen) < deadlines.Gap:
 		return errNotYet
 	case now.Sub(f.readAt) > patience/2:
 		return nil

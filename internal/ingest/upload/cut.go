@@ -47,7 +47,7 @@ func (c *channel) join(f *file) (reply, error) {
 		return reply{}, err
 	}
 	if f.readLate || c.server.Unread(f.Came) > overtaking {
-		c.troubled = time.Now()
+		c.troubled, c.backlogSeen = time.Now(), time.Now()
 	}
 	if time.Since(c.troubled) < patience {
 		c.broadcast.SkipPositions(c.history.missing(&f.described))

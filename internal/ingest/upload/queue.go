@@ -12,6 +12,8 @@ import (
 const (
 	// overtaking is how long an upload waits, at least, for one before it that has not shown up at all.
 	overtaking = 300 * time.Millisecond
+	// While a gateway works through a backlog, a new upload waits for the one before until it is backlogWait old.
+	backlogWait = 2 * time.Second
 	// One that has shown up is passed when no byte of it has come for stalledAfter.
 	stalledAfter = 1200 * time.Millisecond
 	// One that is still arriving is passed after tooSlow, if it is the only one. The upload behind it would soon be a gap.
