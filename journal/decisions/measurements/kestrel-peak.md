@@ -7,6 +7,7 @@ But one machine cannot move the 200 Gbit/s that 6,000 channels of 6 Mbit/s need,
 
 1. Is every segment whole at that size, through the loss of a gateway, the ledger's leader and the largest operator? If not, what gives way first?
 2. If so, do 60,000 small channels cost no more for each job than 6,000? Their gateways alone need about 120 cores.
+3. The first three runs lost a few segments on machines that were two thirds busy when their hosts took CPU away. Admission and the ledger have changed since. Does the last build hold, and if not, does it hold with two more cores on each machine?
 
 ## The machines
 
