@@ -22,12 +22,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		c.supply.wokeAt = now
 	}
 
-	slowed := map[*seat]bool{}
-	for _, s := range c.order {
-		if !s.established() && s.onTrial && c.full(s, 0) {
-			slowed[s] = true
-		}
-	}
+	slowed := c.onTrialWhileFull()
 	var short [Resources]bool
 	for r := range Resources {
 		g := &c.gauges[r]
@@ -36,12 +31,40 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		}
 		g.observe(now, span.Awake, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
-		// A link or a machine that is a little too full takes long to be late.
-		short[r] = (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
+		short[r] = c.isShort(r)
 	}
 	c.relieveDear(now)
 	c.supply.observe(now, readings[CPU], c.demand[CPU], c.Unlisted.Load())
 	c.relieveStarved(now)
+	c.addCalmTime(span, short, slowed)
+	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
+	c.report(now, share)
+	return share
+}
+
+// onTrialWhileFull returns the channels whose calm time counts for less.
+func (c *Controller) onTrialWhileFull() map[*seat]bool {
+	slowed := map[*seat]bool{}
+	for _, s := range c.order {
+		if !s.established() && s.onTrial && c.full(s, 0) {
+			slowed[s] = true
+		}
+	}
+	return slowed
+}
+
+func (c *Controller) isShort(r Resource) bool {
+	g, demand := &c.gauges[r], c.demand[r]
+	if r == Memory && demand > over*g.Estimate {
+		return true
+	}
+	// A link or a machine that is a little too full takes long to be late.
+	strained := g.late() || !g.exact() && g.Delay >= g.calm
+	return strained && demand > g.floor
+}
+
+// addCalmTime brings each channel that is short of nothing nearer to being established.
+func (c *Controller) addCalmTime(span pause.Span, short [Resources]bool, slowed map[*seat]bool) {
 	for _, s := range c.order {
 		short := short
 		if tier := c.tierOf(s.RateCap); tier >= 0 {
@@ -55,9 +78,6 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 			s.calm += span.Awake
 		}
 	}
-	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
-	c.report(now, share)
-	return share
 }
 
 // taken is what the channels take of a resource. The link is the one whose limit is also kept by trimming.
