@@ -83,7 +83,7 @@ type Controller struct {
 	dear             map[ticket.Rate]dearCost
 	evictedElsewhere []string
 	supply           cpuSupply
-	// swamped says that the gateway is starved, and that its backlog is heading for gaps. No channel enters meanwhile.
+	// swamped says that the gateway is starved, and that its backlog is heading for gaps.
 	swamped bool
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical Load
@@ -176,7 +176,7 @@ func (c *Controller) limited(s *seat) bool {
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
 func (c *Controller) judge(s *seat) (short Resource, fits bool) {
-	if c.swamped {
+	if c.closedTo(s) {
 		return CPU, false
 	}
 	whole, least := c.cost(s)

@@ -84,8 +84,15 @@ func (c *Controller) relieveStarved(now time.Time) {
 	if !c.swamped || demand <= over*fits {
 		return
 	}
+	g.good.restoredAt = time.Time{} // This is a new loss of CPU, and no sign that the last recovery went too far.
 	g.cut(now, demand, fits)
 	g.nextCut = now.Add(segmentTime + deadlines.Gap) // Until then, the delay is that of segments from before the cut.
-	c.sendAway(now, CPU, fits, false)
-	c.sendAway(now, CPU, fits, true)
+	const newcomersOnly, establishedToo = false, true
+	c.sendAway(now, CPU, fits, newcomersOnly)
+	c.sendAway(now, CPU, fits, establishedToo)
+}
+
+// closedTo reports whether the gateway is swamped, and has no channel of a lower priority that could make way for this one.
+func (c *Controller) closedTo(s *seat) bool {
+	return c.swamped && len(c.order) > 0 && s.Priority <= c.order[len(c.order)-1].Priority
 }

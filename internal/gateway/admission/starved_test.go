@@ -110,3 +110,24 @@ func TestStarvationIsNotTakenForOnePauseAfterAnother(t *testing.T) {
 	}
 	assert.Greater(t, w.Status().Channels[admission.Refused], 500)
 }
+
+func TestChannelsAreSoonBackAfterEachOfSeveralLossesOfCPU(t *testing.T) {
+	w := busyGateway(850)
+	for range 3 {
+		w.resize(300)
+		w.run(7 * time.Second)
+		w.resize(1000)
+		w.run(5 * time.Second)
+		require.Equal(t, 850, levels(w.channels)[admission.Whole])
+		w.run(2 * time.Second)
+	}
+}
+
+func TestAHigherPriorityEntersASwampedGateway(t *testing.T) {
+	w := busyGateway(850)
+	w.resize(550)
+	for w.Status().Steps[admission.Refused] == 0 {
+		w.run(admission.ObserveEvery)
+	}
+	assert.Nil(t, w.Enter(w.now, admission.Channel{Name: "news", Priority: 1}, false))
+}

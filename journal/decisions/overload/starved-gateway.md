@@ -17,7 +17,7 @@ A trace of each of admission's readings showed what kept admitting.
 A gateway that clears a backlog uses **more** CPU than usual. One that is late, reads its messages late, and gets under 0.85 of what it used while calm, is **starved**. No patience is needed to tell them apart.
 
 - A starved gateway takes no channel from another.
-- It projects its backlog 2.5 s ahead, when a cut would take effect. If that means a mean wait of 3 s, it cuts at once, to nine tenths of what its CPU now pays for. Nobody enters meanwhile.
+- It projects its backlog 2.5 s ahead, when a cut would take effect. If that means a mean wait of 3 s, it cuts at once, to nine tenths of what its CPU now pays for. Only a higher priority enters meanwhile.
 - The old cuts, by the delay, then rest for 8 s. They are still needed when the ledger or a worker is the one that starves.
 - A limit is not dropped while the gateway could have under 0.7 of its former CPU.
 
@@ -51,6 +51,20 @@ In the unit tests' model of a gateway that has CPU for 1,000 channels, each cell
 
 So the price is that a squeeze of 3 to 5 s now costs refusals, where it cost only late segments.
 
+## CPU that is taken in bursts
+
+1,000 channels on three gateways and six cores. A real-time process took 20% of each core, and 70% for every second 7 s. There are 20,000 segments, and two and a half bursts.
+
+| Build | Gaps | Gaps, refusals and trims |
+|---|---|---|
+| Before | 209; 1,081 | 4,990; 3,612 |
+| The last row above | 340 | 5,123 |
+| And late readings of a gateway that is already late are no pause. One had never cut | 381; 6 | 7,836; 6,693 |
+| **And a new loss of CPU keeps the memory of what was carried.** Channels had stayed out between bursts | 124; 18 | 7,417; 4,349 |
+
+So gaps fall here too, but **probably more segments are lost in all**: the means are 5,900 against 4,300, from two noisy runs each. Players stalled more often, too.
+The old controller was so slow that it carried most channels through a burst, several seconds late.
+
 ## Wrong guesses
 
 | Draft | What happened |
@@ -60,6 +74,11 @@ So the price is that a squeeze of 3 to 5 s now costs refusals, where it cost onl
 | Find the wait from the channels on air | It doubles at a cut, which then called for another, down to the floor of 120 |
 
 A valve that refuses single segments by the backlog was not built. [An earlier one](admission.md) made every channel lose some.
+
+## The way back
+
+In all 18 runs of the first table, no channel was refused from 6 s after the squeeze. From 4 to 6 s, none was in ten runs, up to 48 of 1,400 were in seven, and 215 in one.
+That machine was about 80% busy in calm. [The slower case](back-after-a-shortage.md) was not run again.
 
 ## Open
 
