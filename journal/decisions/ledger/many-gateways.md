@@ -88,6 +88,7 @@ With a tenth to a fifth of its core to spare, the ledger answers 3 s late while 
 
 The third has since [been mended](spread-by-cpu.md#two-corrections), and it did not help. On `b007f68f`, with 24 quiet cores, the ledger used 85% of its core before the squeeze, and **was still making gaps 30 s after it**. That run's audit was clean.
 Unsqueezed, the same build left none of 45,000 segments incomplete, with 4.2 calls for each cheat, and a p99.9 of 4.2 s.
+[A later attempt](recovery-from-overload.md) counted the work of that recovery, and found other causes.
 
 ### What the audit found in them
 
