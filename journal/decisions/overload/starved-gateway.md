@@ -35,8 +35,17 @@ Those that **ended in its first 2 s** had begun before it, so no admission can r
 | And a tenth is left for the backlog, and the limit is kept | 0; 78; 0 | 0; 32; 28 | 6,108; 6,853; 5,436 | 1.05 to 1.06 |
 | **And a pause is not taken for starvation** | 49; 34 | 130; 111 | 6,281; 6,025 | 1.06 |
 
-The first step has nearly all of the gain, and the runs are too noisy to rank the others. **About as many segments are lost as before.** They are now refused, and not bought.
+The first step has nearly all of the gain, and the runs are too noisy to rank the others. Here about as many segments are lost as before. They are now refused, and not bought.
 Half of the CPU carries only two fifths of the channels, since refused senders and their viewers share the machine.
+
+**On a quiet host the cut cost more than it saved.** That was `squeezed`, from eight cores to three for 16 s, with the last row's build.
+
+| | Gaps | Refused |
+|---|---|---|
+| Before | 197; 531 | 3,838; 2,639 |
+| After | 146; 0 | **5,145; 5,222** |
+
+So 46% more segments were lost in all. A busy process does more for each waking, so a cut in proportion to its CPU is probably too deep. A shallower one was not tried.
 
 In the unit tests' model of a gateway that has CPU for 1,000 channels, each cell has the worst mean wait, and the segments that were refused.
 

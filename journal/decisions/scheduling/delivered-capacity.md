@@ -53,6 +53,15 @@ Of 24 fresh seeds, none had a gap, and 14 had at most 47 late segments. **The ot
 
 **What honest workers pay.** When four of ten are starved to an eighth for 4 s, some get ceilings, and the fleet has its whole capacity again after 32 s. 123 of 2,000 segments are trimmed, where 35 were.
 
+**On real processes**, 245 channels on 24 simulated workers lost 8 of them for 20 s. No run had a gap, so these do not confirm the gain in gaps.
+
+| | Trimmed of 5,390: before | After | Players' stalls: before | After |
+|---|---|---|---|---|
+| Two workers boast | 554; 718 | 697; 790 | 45; 97 | 31; 9 |
+| All are honest | 918 | 920 | 0 | 1 |
+
+With real video on five cores, five channels stayed whole both before and after, in one run each.
+
 ## What each part gains
 
 These are from drafts.
