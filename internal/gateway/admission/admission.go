@@ -82,9 +82,6 @@ type Controller struct {
 	dearer           []scheduler.Tier
 	dear             map[ticket.Rate]dearCost
 	evictedElsewhere []string
-	supply           cpuSupply
-	// swamped says that the gateway is starved, and that its backlog is heading for gaps.
-	swamped bool
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical Load
 	pauses  pause.Clock
@@ -171,14 +168,11 @@ func (c *Controller) limited(s *seat) bool {
 			return true
 		}
 	}
-	return c.gauges[Link].late() || c.starved() // These make publishers move by themselves, before any cut.
+	return c.gauges[Link].late() // A full link makes publishers move by itself, before any cut.
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
 func (c *Controller) judge(s *seat) (short Resource, fits bool) {
-	if c.closedTo(s) {
-		return CPU, false
-	}
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {

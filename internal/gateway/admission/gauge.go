@@ -14,9 +14,6 @@ type Reading struct {
 	Estimate float64
 	// Busy is the share of the resource that is in use, by anyone, or 0 if that is not known.
 	Busy float64
-	// Only CPU has these: the cores that the gateway has Used, and the Lag with which it reads its messages.
-	Used float64
-	Lag  time.Duration
 	// Delay is how long work waits for it.
 	Delay time.Duration
 	// Full says that no broadcast should start, whatever the estimate says.
@@ -193,8 +190,7 @@ func (g *gauge) setPace(usual time.Duration, demand, one float64) {
 // raise lifts the limit of a resource that is calm.
 func (g *gauge) raise(now time.Time, one float64) {
 	roomy := g.Busy > 0 && g.Busy*g.ceiling < plenty*g.proven
-	shortageIsOver := g.proven > (1+leastCut)*g.ceiling && !g.stillLacksCPU()
-	if now.Sub(g.wantedAt) > forgetLimitAfter || shortageIsOver {
+	if now.Sub(g.wantedAt) > forgetLimitAfter || g.proven > (1+leastCut)*g.ceiling {
 		g.limit, g.hold = math.Inf(1), 0
 	} else if now.Sub(g.cutAt) >= takesEffect {
 		next := max(g.proven*max(1+leastCut, (fullest-leastCut)/cmp.Or(g.Busy, 1)), g.proven+over*one)

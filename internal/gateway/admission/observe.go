@@ -18,9 +18,6 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	defer c.mu.Unlock()
 	span := c.pauses.Tick(now)
 	stalled := c.review(now, span)
-	if span.Paused() && !c.gauges[CPU].late() {
-		c.supply.wokeAt = now
-	}
 
 	slowed := c.onTrialWhileFull()
 	var short [Resources]bool
@@ -34,8 +31,6 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		short[r] = c.isShort(r)
 	}
 	c.relieveDear(now)
-	c.supply.observe(now, readings[CPU], c.demand[CPU], c.Unlisted.Load())
-	c.relieveStarved(now)
 	c.addCalmTime(span, short, slowed)
 	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
 	c.report(now, share)

@@ -32,13 +32,6 @@ func (g *gauge) restoreKnownGood(now time.Time) {
 	}
 }
 
-// stillLacksCPU reports whether the gateway could have far less CPU than when it carried its known good demand.
-// A cut that proves too deep is then no sign that all channels fit again.
-func (g *gauge) stillLacksCPU() bool {
-	const farLess = 0.7 // The estimate is noisy by a fifth.
-	return g.Used > 0 && g.Estimate < farLess*g.good.estimate
-}
-
 // restoredPace lets the refused channels in for as long as it takes each to ask once, though their return causes some delay.
 func (g *gauge) restoredPace(now time.Time) float64 {
 	if now.Sub(g.good.restoredAt) > takesEffect {

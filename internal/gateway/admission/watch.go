@@ -78,7 +78,7 @@ func meanWait(waiting int, last *Status) time.Duration {
 
 // readCPU takes how long messages lie unread, and how long segments wait in all.
 func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
-	r := Reading{Estimate: slowCore * (use.Used + use.Free), Busy: use.Busy, Used: use.Used, Lag: lag, Delay: lagWaits * lag}
+	r := Reading{Estimate: slowCore * (use.Used + use.Free), Busy: use.Busy, Delay: lagWaits * lag}
 	if demand < slowCore*use.Used {
 		return r // Viewers are using most of it, and give way.
 	}

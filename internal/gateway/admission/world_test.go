@@ -37,8 +37,6 @@ type world struct {
 	busy []float64
 	// share is what the controller last said that it can afford.
 	share float64
-	// amend, if set, changes each reading of the resource that is short.
-	amend func(*admission.Reading)
 }
 
 type channel struct {
@@ -185,9 +183,6 @@ func (w *world) observe(load float64) {
 		stated *= 1 - busy
 	}
 	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
-	if w.amend != nil {
-		w.amend(&readings[w.short])
-	}
 	w.share = w.Observe(w.now, readings)
 }
 

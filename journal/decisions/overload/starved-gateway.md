@@ -1,4 +1,6 @@
-# A gateway that loses its CPU refuses at once
+# Should a gateway that loses its CPU refuse at once?
+
+Not by this design. It made fewer gaps, but lost more segments in all. [The patch](starved-gateway.patch) has its code and tests.
 
 ## The problem
 
@@ -89,8 +91,13 @@ A valve that refuses single segments by the backlog was not built. [An earlier o
 In all 18 runs of the first table, no channel was refused from 6 s after the squeeze. From 4 to 6 s, none was in ten runs, up to 48 of 1,400 were in seven, and 215 in one.
 That machine was about 80% busy in calm. [The slower case](back-after-a-shortage.md) was not run again.
 
+## The choice
+
+It was on main for half an hour, and was taken out. To a viewer, a refused segment is as lost as a gap. In three kinds of shortage it lost as many segments, 37% more and 46% more, and it made refusals of squeezes that had cost nothing.
+Its best case was not measured: one starved gateway among healthy ones, where a refused channel only moves. [Another rule](../gateways/slowed-gateway.md) covers that. A next try should cut early only when another gateway has room.
+
 ## Open
 
-Segments that are under way when the CPU goes can still become gaps. `TestAGatewayThatLosesMostOfItsCPUMakesNoGaps` is marked. Giving up the segments of channels that have just been sent away might save the others'.
+Segments of the first seconds of a shortage still become gaps. `TestAGatewayThatLosesMostOfItsCPUMakesNoGaps` is marked. Giving up the segments of channels that have just been sent away might save the others'.
 A virtual machine that books stolen time as the process's own shows no fall in its use, and has only the old cuts.
 In one run before and one after, a fetch timed out after 2 s, which the audit counts against P9.
