@@ -25,3 +25,14 @@ func TestAGatewayThatLosesMostOfItsCPUMakesNoGaps(t *testing.T) {
 	w.run(30 * time.Second)
 	assert.Less(t, w.worstDelay, deadlines.Gap, "segments that were under way became gaps")
 }
+
+func TestABacklogThatGetsAllOfTheCPUSendsNobodyAway(t *testing.T) {
+	w := newWorld(admission.CPU, 1000)
+	w.settled(400, 0)
+	w.run(time.Minute)
+	w.worstDelay, w.backlog = 0, 2200
+
+	w.run(20 * time.Second)
+	assert.Greater(t, w.worstDelay, 2*time.Second)
+	assert.Zero(t, w.Status().Steps[admission.Refused])
+}
