@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestUploadsThatACutOffGatewayRefusedAreListedOrGapsOnceItIsBack(t *testing.T) {
+func TestUploadsThatACutOffGatewayRefusedAreListedOrGapsBeforeItIsBack(t *testing.T) {
 	t.Parallel()
 	n, relay := startWithCuttableGateway(t, "tombola-playlist/")
 	cutOff, c := n.Gateways[0], n.createChannel("upload")
@@ -16,7 +16,6 @@ func TestUploadsThatACutOffGatewayRefusedAreListedOrGapsOnceItIsBack(t *testing.
 	relay.cut.Store(true)
 	require.ErrorContains(t, uploadClip(bounded(t), cutOff, c.StreamKey, 1), "connect to another gateway", "an upload in flight")
 	require.ErrorContains(t, uploadClip(bounded(t), cutOff, c.StreamKey, 2), "connect to another gateway", "an upload that is refused at once")
-	relay.cut.Store(false)
 
 	media := awaitPlaylist(t, n.Gateways[1].PlaylistURL(c.Name), "240p", "a position for each upload", func(m *m3u8.Media) bool { return len(m.Segments) >= 3 })
 	require.Len(t, media.Segments, 3)

@@ -66,6 +66,9 @@ type firstPosition struct {
 }
 
 type simNetwork struct {
+	// hasHeirs says that gateways know which others have room.
+	hasHeirs bool
+
 	t    *testing.T
 	born time.Time
 	// life ends all that runs in the background.
@@ -131,6 +134,7 @@ func (n *simNetwork) close() {
 		assert.NoError(n.t, g.uploads.Drain(context.Background()))
 	}
 	n.end()
+	time.Sleep(time.Minute) // No sender waits for a leftover, so one may still be on its way.
 	n.background.Wait()
 }
 
@@ -388,7 +392,7 @@ func (g *simGateway) Heir(context.Context, string) (name, url string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, other := range g.gateways {
-		if other.fault == nil {
+		if other.fault == nil && g.hasHeirs {
 			return other.name, "http://" + other.name
 		}
 	}

@@ -337,6 +337,7 @@ func TestUploadsThroughFaultsAreListedOnceInOrderAndAnsweredTruly(t *testing.T) 
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				s := &simulation{simNetwork: newSimNetwork(t, seed), dice: dice{rand.New(rand.NewPCG(seed, 1))}}
+				s.hasHeirs = true
 				s.play()
 				if broken := s.check(); !assert.Empty(t, broken) {
 					for _, f := range s.files {

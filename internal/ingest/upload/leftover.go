@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-// This file keeps a file whose sender was told to use another gateway, and offers it once this gateway can serve again. ffmpeg reads
+// This file keeps a file whose sender was told to use another gateway, and offers it to any gateway that can serve. ffmpeg reads
 // no answer, so that file would be neither listed nor a gap. If its sender did go elsewhere, the leftover is a late first try.
 
 // maxLeftovers is for one channel. It is 6 s of short files, and the newest make gaps of any that were let go.
@@ -30,9 +30,7 @@ func (s *Server) keepLeftover(w http.ResponseWriter, sentAway *request) bool {
 	go func() {
 		defer answered()
 		defer r.body.release()
-		if s.awaitServing(&r) {
-			_ = s.route(noAnswer{}, &r) // Its sender has had its answer.
-		}
+		s.keepOffering(&r)
 	}()
 	return true
 }
@@ -55,21 +53,35 @@ func (s *Server) readWholeFile(w http.ResponseWriter, r *request) bool {
 	return !r.closing && r.body.keepWhole()
 }
 
-// awaitServing reports whether this gateway has stopped sending the channel away while the leftover was still of use.
-func (s *Server) awaitServing(r *request) bool {
+// keepOffering offers a leftover until some gateway has judged it, or it is of no more use.
+func (s *Server) keepOffering(r *request) {
 	c := s.holdChannel(r.Channel)
 	defer c.release()
 	number, began := c.leftovers.Add(1), s.Awake()
 	for pace.Sleep(s.serving, askEvery) {
 		newerLeftovers := c.leftovers.Load() - number
 		if s.Awake().Sub(began) >= patience || newerLeftovers >= maxLeftovers {
-			return false
+			return
 		}
-		if _, err := s.Pipeline.Authorize(r.ctx, r.Request); !errors.Is(err, ingest.ErrSentAway) {
-			return err == nil
+		if !errors.Is(s.offer(r), errDeclined) {
+			return
 		}
 	}
-	return false
+}
+
+// offer serves a leftover here if this gateway has recovered, and otherwise passes it to one with room.
+func (s *Server) offer(r *request) error {
+	switch _, err := s.Pipeline.Authorize(r.ctx, r.Request); {
+	case err == nil:
+		return s.route(noAnswer{}, r)
+	case !errors.Is(err, ingest.ErrSentAway):
+		return err
+	}
+	name, _ := s.peers.Heir(r.ctx, r.Channel)
+	if name == "" {
+		return errDeclined
+	}
+	return s.forward(r.ctx, noAnswer{}, r, name, heir)
 }
 
 // wantsLeftover reports whether one belongs to the broadcast on air. It must never begin another, since its sender may have finished or restarted meanwhile.
