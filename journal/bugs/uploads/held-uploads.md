@@ -29,7 +29,9 @@ Late gaps had risen since `0855db6f` while uploads that vanished with no gap had
 
 My first `FirstTry` waited until the position was opened. After a cut, that can take 2.5 s longer than the note that reserves it, and five uploads of one run were still listed late. It now applies to a noted position too.
 
-## No fix is possible
+## What seemed to have no fix
+
+That was too strong: [a later look](uploads-after-an-outage.md) found more causes, and mended them.
 
 | Case | Why |
 |---|---|

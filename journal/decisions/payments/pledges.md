@@ -35,3 +35,12 @@ Each rule below takes away a choice that a tenant could make once it knows the s
 - **An advance with no pledge stays for one case.** If a gateway's purchase fails or takes over a second, its pledges may miss their draw. The worker must still be paid, so the old loan and its limit apply, and an account that is never funded again keeps it.
   That is the network's trouble, which the fund repays unasked anyway. A debt that was refused before the trouble does not qualify, so a tenant cannot store debts up for an outage.
 - **A link that ends after its ticket's draw** has nothing to pledge, so on a dry account its result waits for a deposit. Books close 20 s before their draw, so this takes a task that is older than that, or short rules.
+
+## Looked at again, and left
+
+This is from the code and its tests, with no new run.
+
+- **A tenant with its own workers can gain from the advance with no pledge:** at most `max_advance` for each account, and only after a purchase has failed or been slow. It shows as advanced on the statement, so nothing is misstated. Staff can set the limit to 0.
+- **The two waits for a deposit can cost an honest worker that result's pay.** The debt is in its gateway's memory, for an hour. P8 names that shortfall.
+
+Each is the other's price, since the ledger cannot tell a tenant's worker from an honest one.
