@@ -20,7 +20,6 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
@@ -174,9 +173,6 @@ func TestAVerdictReachesARecordingOfABroadcastThatARestoreHasLost(t *testing.T) 
 
 func TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "right video is withdrawn") {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2})
 	g := n.Gateways[0]
 	b, v := n.lowLatencyBroadcaster("news", g), n.viewer("news")

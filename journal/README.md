@@ -114,6 +114,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md) *(replaced in part)*
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
+- [A full ledger's recovery from an outage](decisions/ledger/recovery-from-overload.md)
 - [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
 - [A restore must not pay twice](decisions/ledger/restores.md) *(replaced)*
 - [A budget for retries](decisions/ledger/retry-budget.md)
@@ -148,6 +149,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
 - [Viewers get the CPU that broadcasts leave](decisions/overload/readers.md)
+- [Should a gateway that loses its CPU refuse at once?](decisions/overload/starved-gateway.md)
 - [A full fleet that keeps its channels whole](decisions/overload/steady-full-fleet.md)
 
 ### Payments
@@ -171,6 +173,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
+- [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
@@ -182,6 +185,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [Whose failure it is](decisions/scheduling/blame.md)
 - [Checking and paying have types of their own](decisions/scheduling/checker-and-payroll.md)
+- [A worker that falls behind counts for what it delivers](decisions/scheduling/delivered-capacity.md)
 - [A gateway that draws few workers](decisions/scheduling/few-workers.md)
 - [Fewer layers around the scheduler](decisions/scheduling/fewer-layers.md)
 - [Noticing a freeze sooner](decisions/scheduling/freezes.md)
@@ -359,6 +363,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The order of `--member` was ignored](bugs/ledger/member-order-ignored.md)
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
+- [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
 - [Moving every ledger node took the network down](bugs/ledger/replace-all-ledger-nodes.md)
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
 - [A leader whose log was not read stopped the network](bugs/ledger/stalled-log-stops-network.md)
@@ -392,12 +397,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Payments
 
 - [Books were paid out without their voids](bugs/payments/books-drawn-without-voids.md)
+- [Renditions were bought again on a host that took CPU away](bugs/payments/bought-again-on-a-busy-host.md)
 - [A gateway that was cut off from its peers bought segments that others then bought again](bugs/payments/bought-twice-after-a-cut.md)
 - [After a gateway's death, a segment was bought by both of the next two](bugs/payments/bought-twice-after-a-death.md)
 - [A publisher that was silent for 2.2 s had its segment bought twice](bugs/payments/bought-twice-after-a-hiccup.md)
 - [A gateway that paused for half a second had a segment bought twice](bugs/payments/bought-twice-after-a-pause.md)
 - [A segment that was sent again to the same gateway was paid for nearly twice](bugs/payments/bought-twice-after-a-reset.md)
 - [A starved worker finished jobs that had long been cancelled](bugs/payments/cancel-unread-behind-trailer.md)
+- [Accounts bore more than their price among cheats](bugs/payments/cheats-raise-a-bill.md)
 - [A convict got no ticket for a result that it had earned](bugs/payments/convicts-debts-lapse.md)
 - [A worker was paid for copies of outputs that were already listed](bugs/payments/copy-of-listed-output-is-paid.md)
 - [A result that crossed its cancel was paid, and never used](bugs/payments/crossed-result.md)
@@ -417,6 +424,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A punctual sender is charged for a gap in overload](bugs/payments/sender-charged-in-overload.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
 - [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
+- [A nearly dry account is refused for a few seconds after its channel moves](bugs/payments/small-account-refused-after-a-move.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
@@ -614,6 +622,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A dead encoder's uploads took the channel from the live one](bugs/uploads/upload-stale-takes-channel.md)
 - [One stalled upload turned the next twelve into gaps](bugs/uploads/upload-stalled-blocks-rest.md)
 - [The retry of a listed upload was refused where it had failed](bugs/uploads/upload-streamed-retry-refused.md)
+- [Uploads vanished, or had late gaps, after the ledger was back](bugs/uploads/uploads-after-an-outage.md)
 - [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md) *(replaced)*
 - [Whose an upload is](bugs/uploads/whose-upload.md) *(replaced)*
 - [An uploader whose numbers wrap loses files](bugs/uploads/wrapped-numbers-lose-files.md) *(replaced)*
@@ -625,9 +634,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
+- [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
+- [Parts stayed off long after the ledger was back](bugs/viewers/parts-stay-off-after-an-outage.md)
 - [The player called a run of gaps late, once its playlist had been empty](bugs/viewers/player-calls-gaps-late.md)
 - [The player never said that a broadcast had ended, if it ended in a gap](bugs/viewers/player-ended-says-losing-video.md)
 - [The player's false sentences](bugs/viewers/player-false-sentences.md)

@@ -56,10 +56,19 @@ func TestAFileWhoseSenderIsSentAwayAndStaysIsListedOrAGap(t *testing.T) {
 	}
 }
 
+func withAndWithoutHeirs(t *testing.T, test func(*testing.T, *simNetwork)) {
+	for _, hasHeirs := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newSimNetwork(t, 1)
+			defer n.close()
+			n.hasHeirs = hasHeirs
+			test(t, n)
+		})
+	}
+}
+
 func TestAFileWhoseSenderIsSentAwayAndMovesIsListedOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newSimNetwork(t, 1)
-		defer n.close()
+	withAndWithoutHeirs(t, func(t *testing.T, n *simNetwork) {
 		n.expectStatus(http.StatusOK, 0, 0)
 		var faults sync.WaitGroup
 		n.sendAwayFor(&faults, 3*time.Second)
@@ -75,9 +84,7 @@ func TestAFileWhoseSenderIsSentAwayAndMovesIsListedOnce(t *testing.T) {
 }
 
 func TestAFileWhoseSenderWasSentAwayBeginsNoBroadcast(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newSimNetwork(t, 1)
-		defer n.close()
+	withAndWithoutHeirs(t, func(t *testing.T, n *simNetwork) {
 		var faults sync.WaitGroup
 		n.sendAwayFor(&faults, time.Second)
 		n.expectStatus(http.StatusServiceUnavailable, 0, 0)
@@ -88,9 +95,7 @@ func TestAFileWhoseSenderWasSentAwayBeginsNoBroadcast(t *testing.T) {
 }
 
 func TestAFileWhoseSenderWasSentAwayIsNotListedInThatSendersNextFilm(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newSimNetwork(t, 1)
-		defer n.close()
+	withAndWithoutHeirs(t, func(t *testing.T, n *simNetwork) {
 		var faults sync.WaitGroup
 		n.sendAwayFor(&faults, 3*time.Second)
 		n.expectStatus(http.StatusServiceUnavailable, 0, 1)

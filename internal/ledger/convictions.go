@@ -80,15 +80,15 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 	if r.Broadcast < s.machine.RestoreEpoch() && money.WasEverRecorded(s.machine.RecordedChannel(receipt.Job.Channel).GetSettings()) {
 		earlierBroadcast = r.Broadcast
 	}
-	wrong := playlist.Withdrawal{Position: receipt.Job.Position, Hash: receipt.Output}
+	wrong := playlist.Withdrawal{Position: receipt.Job.Position, ResultID: playlist.ResultIDOf(&receipt)}
 	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast)
 }
 
 func (s *service) ConfirmWithdrawal(ctx context.Context, r *pb.ConfirmWithdrawalRequest) (*pb.ConfirmWithdrawalResponse, error) {
-	if len(r.Hash) != len(proof.Hash{}) {
-		return nil, money.Refuse(money.Invalid, "a hash has %d bytes, not %d", len(proof.Hash{}), len(r.Hash))
+	if !playlist.ValidResultID(r.ResultId) {
+		return nil, money.Refuse(money.Invalid, "a result's ID has %d bytes, which are not all zero", len(playlist.ResultID{}))
 	}
-	done := playlist.Withdrawal{Position: proof.Position(r.Position), Hash: proof.Hash(r.Hash)}
+	done := playlist.Withdrawal{Position: proof.Position(r.Position), ResultID: playlist.ResultID(r.ResultId)}
 	return &pb.ConfirmWithdrawalResponse{}, s.playlists.ConfirmWithdrawal(ctx, r.Channel, playlist.WrongOutput{Withdrawal: done, Broadcast: r.Broadcast})
 }
 

@@ -189,6 +189,8 @@ func (l ledgerEvents) Gap(ctx context.Context, id string, first, count uint32) e
 }
 
 func (l ledgerEvents) Withdrawn(ctx context.Context, channel string, done playlist.WrongOutput) error {
-	_, err := l.ConfirmWithdrawal(ctx, &v1.ConfirmWithdrawalRequest{Channel: channel, Position: uint64(done.Position), Hash: done.Hash[:], Broadcast: done.Broadcast})
+	_, err := l.ConfirmWithdrawal(ctx, &v1.ConfirmWithdrawalRequest{
+		Channel: channel, Position: uint64(done.Position), ResultId: done.ResultID[:], Broadcast: done.Broadcast,
+	})
 	return err
 }

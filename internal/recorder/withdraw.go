@@ -36,7 +36,7 @@ type withdrawals struct {
 }
 
 func (c *channel) noteWithdrawal(w recording.Withdrawal) {
-	undated := recording.Withdrawal{Cursor: w.Cursor, Hash: w.Hash}
+	undated := recording.Withdrawal{Cursor: w.Cursor, ResultID: w.ResultID}
 	if !c.withdrawals.known[undated] {
 		c.withdrawals.known[undated] = true
 		c.withdrawals.pending, c.nextRepair = append(slices.Clip(c.withdrawals.pending), w), time.Time{}
@@ -83,7 +83,7 @@ func earlierEpochsSince(broadcast uint64, feed *v1.Feed) []uint64 {
 }
 
 func withdrawalIn(epoch uint64, wrong playlist.WrongOutput) recording.Withdrawal {
-	return recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: epoch, Position: wrong.Position}, Hash: wrong.Hash}
+	return recording.Withdrawal{Cursor: recording.Cursor{RestoreEpoch: epoch, Position: wrong.Position}, ResultID: wrong.ResultID}
 }
 
 // confirmWithdrawals lets the ledger forget those that are done. If it fails, the next repair tries again.
@@ -122,7 +122,7 @@ func (r *Recorder) noteEncodedWithdrawals(data []byte) {
 	defer r.mu.Unlock()
 	for _, w := range m.Withdrawals {
 		withdrawal := recording.Withdrawal{Cursor: recording.CursorFromProto(w.Cursor), ListedAfter: w.ListedAfterUnixMs}
-		copy(withdrawal.Hash[:], w.Hash)
+		withdrawal.ResultID = playlist.ResultIDFromBytes(w.ResultId)
 		r.channel(recording.ChannelFromProto(m.Channel)).noteWithdrawal(withdrawal)
 	}
 }
@@ -130,7 +130,7 @@ func (r *Recorder) noteEncodedWithdrawals(data []byte) {
 func encodeWithdrawals(channel recording.Channel, pending []recording.Withdrawal) []byte {
 	m := &pb.Withdrawals{Channel: channel.Proto()}
 	for _, w := range pending {
-		m.Withdrawals = append(m.Withdrawals, &pb.Withdrawal{Cursor: w.Proto(), Hash: w.Hash[:], ListedAfterUnixMs: w.ListedAfter})
+		m.Withdrawals = append(m.Withdrawals, &pb.Withdrawal{Cursor: w.Proto(), ResultId: w.ResultID[:], ListedAfterUnixMs: w.ListedAfter})
 	}
 	data, _ := proto.Marshal(m) // It has no field that can be invalid.
 	return data

@@ -23,7 +23,7 @@ func (w *world) withdraw(numbers ...uint32) (withdrawn []proof.Withdrawn) {
 	defer w.mu.Unlock()
 	for _, n := range numbers {
 		c := w.channel("a")
-		c.withdrawals = append(c.withdrawals, &playlistv1.Withdrawal{Position: uint64(n), Hash: c.playlist[n].Renditions[0].Hash[:]})
+		c.withdrawals = append(c.withdrawals, &playlistv1.Withdrawal{Position: uint64(n), ResultId: c.playlist[n].Renditions[0].ResultID[:]})
 		withdrawn = append(withdrawn, proof.Withdrawn{Entry: n, Rendition: "720p"})
 	}
 	return withdrawn
@@ -132,10 +132,10 @@ func TestAWithdrawalReachesTheOldestOfManyClipsAndHoldsUpNoRecording(t *testing.
 	})
 }
 
-// partOf returns the hash of a rendition's first part.
-func partOf(whole proof.Hash) []byte {
+// partOf returns the ID of a rendition's first part.
+func partOf(whole playlist.ResultID) []byte {
 	hash := proof.Sum(whole[:])
-	return hash[:]
+	return hash[:len(whole)]
 }
 
 func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
@@ -151,8 +151,8 @@ func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
 		c := w.channel("a")
 		c.settings = &v1.RecordingSettings{EarlierUntilUnixMs: time.Now().Add(-time.Hour).UnixMilli()}
 		c.lateWithdrawals = []*playlistv1.Withdrawal{
-			{Position: 3, Hash: c.playlist[3].Renditions[0].Hash[:]},
-			{Position: 5, Hash: partOf(c.playlist[5].Renditions[0].Hash)},
+			{Position: 3, ResultId: c.playlist[3].Renditions[0].ResultID[:]},
+			{Position: 5, ResultId: partOf(c.playlist[5].Renditions[0].ResultID)},
 		}
 		w.mu.Unlock()
 		time.Sleep(time.Minute)
@@ -175,7 +175,7 @@ func TestAVerdictAfterARestoreReachesWhatWasRecordedBeforeIt(t *testing.T) {
 		w.startLedger()
 		w.with(func() {
 			c := w.channel("a")
-			c.lateWithdrawals = []*playlistv1.Withdrawal{{Position: 3, Hash: c.playlist[3].Renditions[0].Hash[:]}}
+			c.lateWithdrawals = []*playlistv1.Withdrawal{{Position: 3, ResultId: c.playlist[3].Renditions[0].ResultID[:]}}
 		})
 		time.Sleep(5 * time.Minute)
 		require.Equal(t, []proof.Withdrawn{{Entry: 3, Rendition: "720p"}}, w.recordings("a")[0].Manifest.Withdrawn, "the recording keeps the wrong video")
@@ -193,7 +193,7 @@ func (r *run) Withdrawn(_ context.Context, name string, done playlist.WrongOutpu
 func (w *world) refute(broadcast uint64, like recording.Entry) {
 	w.with(func() {
 		c := w.channel("a")
-		c.lateWithdrawals = append(c.lateWithdrawals, &playlistv1.Withdrawal{Position: uint64(like.Position), Hash: like.Listing.Renditions[0].Hash[:], Broadcast: broadcast})
+		c.lateWithdrawals = append(c.lateWithdrawals, &playlistv1.Withdrawal{Position: uint64(like.Position), ResultId: like.Listing.Renditions[0].ResultID[:], Broadcast: broadcast})
 	})
 }
 

@@ -196,7 +196,8 @@ func (w *world) list(name string) {
 		e.Proof, _ = blob("proof")
 		for _, rung := range ladder {
 			hash, size := blob(rung.Name)
-			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size, PartHashes: string(partOf(hash))})
+			id := playlist.ResultIDOf(&proof.Receipt{Output: hash})
+			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size, ResultID: id, PartResultIDs: string(partOf(id))})
 		}
 	}
 	if c.playlist = append(c.playlist, e); c.settings.GetAutomatic() {

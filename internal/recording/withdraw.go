@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // A Withdrawal names a listed rendition, or a part of one, that a referee has since found wrong. Its bytes stay in their pack, and are never served.
 type Withdrawal struct {
 	Cursor
-	Hash proof.Hash
+	ResultID playlist.ResultID
 	// ListedAfter is a date of the ledger's, in Unix ms, before which no recording or clip had it.
 	ListedAfter uint64
 }
@@ -21,7 +22,7 @@ func (h *Head) StillToWithdraw(first int, entries []Entry, withdrawals []Withdra
 		for _, r := range entries[i].Listing.Renditions {
 			name := proof.RenditionName(r.Name)
 			spoils := func(w Withdrawal) bool {
-				return w.Cursor == entries[i].Cursor && (w.Hash == r.Hash || r.HasPart(w.Hash))
+				return w.Cursor == entries[i].Cursor && (w.ResultID == r.ResultID || r.HasPart(w.ResultID))
 			}
 			if slices.ContainsFunc(withdrawals, spoils) && !h.Manifest.IsWithdrawn(first+i, name) {
 				found = append(found, proof.Withdrawn{Entry: uint32(first + i), Rendition: name})

@@ -18,7 +18,6 @@ import (
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 	"github.com/tombola-live/tombola/internal/verify"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // A withdrawal has a recording's files from before and after its second entry lost some renditions.
@@ -34,7 +33,7 @@ func newWithdrawal(t *testing.T, letters string, renditions ...string) withdrawa
 	require.NoError(t, os.CopyFS(filepath.Join(untouched.Folder, packs), os.DirFS(filepath.Join(store.Folder, packs))))
 	var wrong []recording.Withdrawal
 	for _, name := range renditions {
-		wrong = append(wrong, recording.Withdrawal{Cursor: w.OpenPage[1].Cursor, Hash: proof.Sum(recordingtest.Segment(name, 1))})
+		wrong = append(wrong, recording.Withdrawal{Cursor: w.OpenPage[1].Cursor, ResultID: recordingtest.ResultID(name, 1)})
 	}
 	require.NoError(t, recordingtest.NewLibrary(store, store, nil).WithdrawFromRecordings(t.Context(), recordingtest.News, wrong))
 	return withdrawal{w.Manifest.ID, filesOf(t, untouched, w.Name()), filesOf(t, store, w.Name())}

@@ -295,7 +295,7 @@ type ConfirmWithdrawalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	ResultId      []byte                 `protobuf:"bytes,3,opt,name=result_id,json=resultId,proto3" json:"result_id,omitempty"`
 	Broadcast     uint64                 `protobuf:"varint,4,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -345,9 +345,9 @@ func (x *ConfirmWithdrawalRequest) GetPosition() uint64 {
 	return 0
 }
 
-func (x *ConfirmWithdrawalRequest) GetHash() []byte {
+func (x *ConfirmWithdrawalRequest) GetResultId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.ResultId
 	}
 	return nil
 }
@@ -419,11 +419,11 @@ const file_tombola_v1_library_proto_rawDesc = "" +
 	"\n" +
 	"first_lost\x18\x02 \x01(\rR\tfirstLost\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\rR\x04lost\"\x1b\n" +
-	"\x19AnnounceRecordingResponse\"\x82\x01\n" +
+	"\x19AnnounceRecordingResponse\"\x8b\x01\n" +
 	"\x18ConfirmWithdrawalRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1c\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
+	"\tresult_id\x18\x03 \x01(\fR\bresultId\x12\x1c\n" +
 	"\tbroadcast\x18\x04 \x01(\x04R\tbroadcast\"\x1b\n" +
 	"\x19ConfirmWithdrawalResponse2\xa7\x02\n" +
 	"\x0eLibraryService\x12Q\n" +

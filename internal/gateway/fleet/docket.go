@@ -27,10 +27,7 @@ func (f *Fleet) keepDocket(ctx context.Context) {
 		}
 	})
 	f.docket.Run(filing, func(view *docket.View) {
-		f.post(func() {
-			f.scheduler.Suspect(view.Accused)
-			f.filedReruns.reportWrong(view.Failed)
-		})
+		f.post(func() { f.scheduler.Suspect(view.Accused) })
 	})
 }
 
@@ -45,7 +42,6 @@ func (d disputes) Accuse(out *scheduler.Output, rival proof.Key, beside []proof.
 }
 
 func (d disputes) Doubt(out *scheduler.Output, beside []proof.Profile) {
-	d.filedReruns.add(d.seg, out.Receipt.Output)
 	d.docket.Doubt(&out.Receipt, beside, d.evidence(out))
 }
 

@@ -81,8 +81,7 @@ type Fleet struct {
 	// lapsedAt is when the view of bans last went stale, for the tasks that had been started under it.
 	lapsedAt time.Time
 	// Each review is tried at every turn, until it reports that it is over.
-	reviews     []func() bool
-	filedReruns filedReruns
+	reviews []func() bool
 }
 
 // A Load is the state of the workers, and of the queue for them, a moment ago.

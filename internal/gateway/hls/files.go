@@ -57,7 +57,7 @@ func (h *Handler) serveSegment(r *viewers.Request, rendition, number string, has
 	if listed == nil || listed.Hash != hash {
 		return errNoSegment
 	}
-	if view.Withdrawn(entry.Position, hash) {
+	if view.Withdrawn(entry.Position, listed.ResultID) {
 		return errWithdrawn
 	}
 	return h.send(r, h.fileOf(r, viewers.Segment, entry, hash, int(listed.Bytes)))
@@ -114,7 +114,7 @@ func (h *Handler) servePart(r *viewers.Request, rendition string, wanted target)
 	if listed == nil {
 		return errNoPart
 	}
-	if p.view.Withdrawn(part.Position, listed.Hash) {
+	if p.view.Withdrawn(part.Position, listed.ResultID) {
 		return errWithdrawn
 	}
 	lend := func(cut func()) ([][]byte, func(), error) {

@@ -180,9 +180,11 @@ func TestAPartIsServedOnlyOnceItIsCommitted(t *testing.T) {
 func TestWithdrawnBytesAreGoneWithinASecond(t *testing.T) {
 	o := newOrigin()
 	view := playlist.View{Entries: o.entries(0, 1), Parts: o.parts(0, 6)}
+	part, whole := view.Parts[1].Find("720p"), find(&view.Entries[0], "720p")
+	part.ResultID, whole.ResultID = playlist.ResultID{1}, playlist.ResultID{2}
 	o.show(view)
 	require.Equal(t, 200, o.get("720p/0.1.ts").Code)
-	view.Withdrawals = []playlist.Withdrawal{{Hash: view.Parts[1].Find("720p").Hash}, {Hash: find(&view.Entries[0], "720p").Hash}}
+	view.Withdrawals = []playlist.Withdrawal{{ResultID: part.ResultID}, {ResultID: whole.ResultID}}
 	o.show(view)
 	o.clock = o.clock.Add(withdrawnWithin)
 	requireCacheable(t, 410, o.get("720p/0.1.ts"))

@@ -58,7 +58,7 @@ func (p *Pipeline) followParts(ctx context.Context, t *transcoding) (finishParts
 	t.OnPart = func(outputs []*scheduler.Output) { events <- partEvent{outputs, false} }
 	t.OnRelease = func(outputs []*scheduler.Output) { events <- partEvent{outputs, true} }
 	header := *t.Header // OnWrong may be kept for long, so it must not hold the segment's media.
-	t.OnWrong = func(hashes ...proof.Hash) { p.withdraw(&header, hashes) }
+	t.OnWrong = func(outputs []*scheduler.Output) { p.withdraw(&header, resultIDsOf(outputs)) }
 	wanted, stop := context.WithCancel(ctx)
 	go func() {
 		defer close(done)

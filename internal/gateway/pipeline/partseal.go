@@ -35,7 +35,7 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 		}
 		for _, out := range outputs {
 			if rung.Transcoded() && out.Receipt.Job.Profile == t.madeAs(rung) {
-				made = append(made, renditionOf(rung.Name, out))
+				made = append(made, renditionOf(rung.Name, out, true))
 			}
 		}
 	}
@@ -94,7 +94,7 @@ func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart)
 			Channel: chain.Channel, Delegation: chain.Delegation, Part: part.Part.Part, Receipt: origin.Receipt, Gateway: chain.Gateway, Seal: chain.Seal,
 		}).Packets()
 		sealed.Renditions = append(sealed.Renditions, playlist.PartRendition{
-			Name: r.Name, Hash: r.Hash, Bytes: uint32(len(r.data) + len(packets)), EndTicks: t.endTicks(part, origin.Receipt),
+			Name: r.Name, Hash: r.Hash, ResultID: r.ResultID, Bytes: uint32(len(r.data) + len(packets)), EndTicks: t.endTicks(part, origin.Receipt),
 		})
 		sealed.blobs = append(sealed.blobs, segmentstore.Blob{Hash: sealed.Key(&sealed.Renditions[i]), Data: r.data, Suffix: packets})
 	}

@@ -77,18 +77,18 @@ func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madeP
 	return all
 }
 
-func shownHashes(mismatches []mismatch) (hashes []proof.Hash) {
+func shownResultIDs(mismatches []mismatch) (ids []playlist.ResultID) {
 	for _, m := range mismatches {
-		hashes = append(hashes, m.shown.Find(m.replay.Name).Hash)
+		ids = append(ids, m.shown.Find(m.replay.Name).ResultID)
 	}
-	return hashes
+	return ids
 }
 
 // disputeEarlierParts has a referee make each rendition whose replay differs from a shown part, and judge that part's worker.
 func (p *Pipeline) disputeEarlierParts(t *transcoding, committed playlist.CommittedParts, made []madePart, source []byte) {
 	mismatches := t.mismatches(committed, made, source)
 	if len(mismatches) > 0 {
-		t.state.doubted.Store(new(shownHashes(mismatches)))
+		t.state.doubted.Store(new(shownResultIDs(mismatches)))
 	}
 	for _, m := range mismatches {
 		if !slices.Contains(t.parts.disputed, m.replay.Name) {
@@ -127,7 +127,7 @@ func (p *Pipeline) withdrawEarlierParts(t *transcoding, listing []rendition) {
 	if len(t.parts.disputed) == 0 {
 		return
 	}
-	if wrong := shownHashes(t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data)); len(wrong) > 0 {
+	if wrong := shownResultIDs(t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data)); len(wrong) > 0 {
 		p.withdraw(t.Header, wrong)
 	}
 }

@@ -56,7 +56,7 @@ type channelState struct {
 	ladder  atomic.Pointer[broadcastLadder]
 	noted   atomic.Pointer[notedSegment]
 	// doubted has the last parts of another gateway that differed from their replay here.
-	doubted atomic.Pointer[[]proof.Hash]
+	doubted atomic.Pointer[[]playlist.ResultID]
 	// shown is a position before which the playlist is known to have shown all.
 	shown atomic.Uint64
 	// lastBound is the bound on its last segment's renditions.

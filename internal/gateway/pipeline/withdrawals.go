@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -32,27 +33,35 @@ func (p *Pipeline) WithdrawRefuted(receipt proof.Receipt) {
 	if !p.LowLatency(h.Channel) {
 		return
 	}
-	wrong := []proof.Hash{receipt.Output}
+	refuted := playlist.ResultIDOf(&receipt)
+	wrong := []playlist.ResultID{refuted}
 	// A worker is convicted of one part only, and that decides between it and the replay of the rest.
-	if doubted := p.state(h.Channel).doubted.Load(); doubted != nil && slices.Contains(*doubted, receipt.Output) {
+	if doubted := p.state(h.Channel).doubted.Load(); doubted != nil && slices.Contains(*doubted, refuted) {
 		wrong = *doubted
 	}
 	p.withdraw(h, wrong)
 }
 
+func resultIDsOf(outputs []*scheduler.Output) (ids []playlist.ResultID) {
+	for _, out := range outputs {
+		ids = append(ids, playlist.ResultIDOf(&out.Receipt))
+	}
+	return ids
+}
+
 // withdraw is commitWithdrawal in the background.
-func (p *Pipeline) withdraw(h *proof.Header, hashes []proof.Hash) {
+func (p *Pipeline) withdraw(h *proof.Header, ids []playlist.ResultID) {
 	p.openTasks.Add(1)
 	go func() {
 		defer p.openTasks.Add(-1)
-		p.commitWithdrawal(h, hashes)
+		p.commitWithdrawal(h, ids)
 	}()
 }
 
 // commitWithdrawal tells the playlist group that bytes which it may have shown are wrong.
-func (p *Pipeline) commitWithdrawal(h *proof.Header, hashes []proof.Hash) {
+func (p *Pipeline) commitWithdrawal(h *proof.Header, ids []playlist.ResultID) {
 	// The group's clock stands still in an outage, so the bytes would be served again after one of any length.
-	for some := range slices.Chunk(hashes, playlist.MaxWithdrawn) {
+	for some := range slices.Chunk(ids, playlist.MaxWithdrawn) {
 		for errors.Is(p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some), playlink.ErrUnavailable) && !p.Peers.Draining() {
 			time.Sleep(checkEvery)
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // This file tells a segment's owner of its parts: when they are made, when they may be shown, and if they then prove wrong.
@@ -116,12 +115,7 @@ func partsWithin(whole *Output, parts []*Output) int {
 }
 
 func (seg *Segment) reportWrong(outputs []*Output) {
-	if seg.OnWrong == nil {
-		return
+	if seg.OnWrong != nil {
+		seg.OnWrong(outputs)
 	}
-	hashes := make([]proof.Hash, len(outputs))
-	for i, out := range outputs {
-		hashes[i] = out.Receipt.Output
-	}
-	seg.OnWrong(hashes...)
 }

@@ -33,7 +33,11 @@ func (log *partLog) follow(o *outcome) {
 		log.releasedAfter = append(log.releasedAfter, o.world.clock.Sub(o.markedAt[len(log.released)]))
 		log.released = append(log.released, outputs)
 	}
-	o.OnWrong = func(hashes ...proof.Hash) { log.wrong = append(log.wrong, hashes...) }
+	o.OnWrong = func(outputs []*Output) {
+		for _, out := range outputs {
+			log.wrong = append(log.wrong, out.Receipt.Output)
+		}
+	}
 }
 
 // shown returns the parts that were released, and then those that came with the segment's outputs.

@@ -69,11 +69,11 @@ type Segment struct {
 	Docket Docket
 	// InParts has workers sign for each part too, and needs a Docket. Parts are handed over in order, with one output for each
 	// job whose parts go on. OnPart has each as soon as it is made, unchecked, and must let no worker see any effect.
-	// OnRelease has each but the last once it may be shown. The rest come with Outputs. OnWrong has the hashes of released
-	// parts, and of Outputs and their parts, that a referee has found wrong, even long after the listing. None may wait.
+	// OnRelease has each but the last once it may be shown. The rest come with Outputs. OnWrong has the released
+	// parts, and the Outputs and their parts, that a referee has found wrong, even long after the listing. None may wait.
 	InParts           bool
 	OnPart, OnRelease func([]*Output)
-	OnWrong           func(...proof.Hash)
+	OnWrong           func([]*Output)
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output

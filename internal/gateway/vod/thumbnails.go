@@ -88,7 +88,7 @@ func pickLive(view *playlist.View, width int, hasToken bool) (picked *playlist.E
 		if groupHasOne || e.Private && !hasToken {
 			continue
 		}
-		standing := slices.DeleteFunc(slices.Clone(e.Renditions), func(r playlist.Rendition) bool { return view.Withdrawn(e.Position, r.Hash) })
+		standing := slices.DeleteFunc(slices.Clone(e.Renditions), func(r playlist.Rendition) bool { return view.Withdrawn(e.Position, r.ResultID) })
 		if usable, ok := thumbnail.Rendition(standing, width); ok {
 			picked, rendition = &view.Entries[i], usable
 		}

@@ -71,12 +71,12 @@ func TestALiveThumbnailIsFromARecentKeyframeThatTheViewerMayHave(t *testing.T) {
 	for letters, want := range map[string]proof.Position{"kk": 6, "kkk": 8, "kkkkkk": 8, "kkkkkkk": 12, "kkgdwk": 11, "kkkgggg": 8, "pppk": 9, "gdpw": 0} {
 		view := new(playlist.View)
 		for i, letter := range letters {
-			e, rendition := playlist.Entry{Position: proof.Position(6 + i), Private: letter == 'p'}, playlist.Rendition{Width: 640, Hash: proof.Hash{1}}
+			e, rendition := playlist.Entry{Position: proof.Position(6 + i), Private: letter == 'p'}, playlist.Rendition{Width: 640, Hash: proof.Hash{1}, ResultID: playlist.ResultID{2}}
 			switch letter {
 			case 'd':
 				rendition.Flags = playlist.Dependent
 			case 'w':
-				view.Withdrawals = append(view.Withdrawals, playlist.Withdrawal{Position: e.Position, Hash: rendition.Hash})
+				view.Withdrawals = append(view.Withdrawals, playlist.Withdrawal{Position: e.Position, ResultID: rendition.ResultID})
 			}
 			if letter != 'g' {
 				e.Renditions = []playlist.Rendition{rendition, {Name: proof.AudioRendition}}

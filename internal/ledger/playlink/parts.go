@@ -49,10 +49,10 @@ func (cl *Claim) learn(committed playlist.CommittedParts) {
 }
 
 // Withdraw says that renditions or parts of a position, which may have been shown, are wrong.
-func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Position, hashes []proof.Hash) error {
+func (c *Client) Withdraw(ctx context.Context, channel string, position proof.Position, ids []playlist.ResultID) error {
 	withdraw := &pb.Withdraw{Position: uint64(position)}
-	for i := range hashes {
-		withdraw.Hashes = append(withdraw.Hashes, hashes[i][:])
+	for i := range ids {
+		withdraw.ResultIds = append(withdraw.ResultIds, ids[i][:])
 	}
 	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Withdraw{Withdraw: withdraw}})
 	return err

@@ -149,9 +149,11 @@ func validSegment(m *pb.Segment) bool {
 }
 
 func validListing(m *pb.Listing) bool {
-	long := func(r *pb.Rendition) bool { return !short(r.Name) || !short(r.Codecs) }
+	invalid := func(r *pb.Rendition) bool {
+		return !short(r.Name) || !short(r.Codecs) || len(r.ResultId) > resultIDBytes || len(r.PartResultIds) > 0
+	}
 	return short(m.GetFirstHolder()) && short(m.GetSecondHolder()) &&
-		len(m.GetRenditions()) <= proof.MaxRenditions && !slices.ContainsFunc(m.GetRenditions(), long)
+		len(m.GetRenditions()) <= proof.MaxRenditions && !slices.ContainsFunc(m.GetRenditions(), invalid)
 }
 
 func validLadder(rungs []*pb.Rung) bool {

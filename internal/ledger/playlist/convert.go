@@ -50,7 +50,8 @@ func (l *Listing) Proto() *pb.Listing {
 		r := &l.Renditions[i]
 		renditions[i] = pb.Rendition{
 			Name: r.Name, Hash: r.Hash[:], Bytes: r.Bytes, Width: uint32(r.Width), Height: uint32(r.Height),
-			Codecs: r.Codecs, FrameRate: uint32(r.FrameRate), Flags: uint32(r.Flags), PartHashes: []byte(r.PartHashes),
+			Codecs: r.Codecs, FrameRate: uint32(r.FrameRate), Flags: uint32(r.Flags),
+			ResultId: r.ResultID.Bytes(), PartResultIds: []byte(r.PartResultIDs),
 		}
 		m.Renditions[i] = &renditions[i]
 	}
@@ -67,7 +68,8 @@ func listingOf(m *pb.Listing) Listing {
 func renditionOf(m *pb.Rendition) Rendition {
 	return Rendition{
 		Name: m.Name, Hash: hashOf(m.Hash), Bytes: m.Bytes, Width: uint16(m.Width), Height: uint16(m.Height),
-		Codecs: m.Codecs, FrameRate: uint16(m.FrameRate), Flags: Flags(m.Flags), PartHashes: string(m.PartHashes),
+		Codecs: m.Codecs, FrameRate: uint16(m.FrameRate), Flags: Flags(m.Flags),
+		ResultID: ResultIDFromBytes(m.ResultId), PartResultIDs: string(m.PartResultIds),
 	}
 }
 

@@ -84,6 +84,8 @@ func TestCommandsOverTheLimitsAreRefused(t *testing.T) {
 		"long channel":    func(c *pb.Command) { c.Channel = long },
 		"long holder":     func(c *pb.Command) { c.GetDecide().Listing.SecondHolder = long },
 		"long codecs":     func(c *pb.Command) { c.GetDecide().Listing.Renditions = []*pb.Rendition{{Codecs: long}} },
+		"long result ID":  func(c *pb.Command) { c.GetDecide().Listing.Renditions[0].ResultId = make([]byte, resultIDBytes+1) },
+		"its parts named": func(c *pb.Command) { c.GetDecide().Listing.Renditions[0].PartResultIds = make([]byte, resultIDBytes) },
 		"many renditions": func(c *pb.Command) { c.GetDecide().Listing.Renditions = make([]*pb.Rendition, proof.MaxRenditions+1) },
 		"no segment":      func(c *pb.Command) { c.GetDecide().Segment = nil },
 		"no source":       func(c *pb.Command) { clear(SegmentOf(c).Digest) },

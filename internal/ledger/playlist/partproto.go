@@ -13,7 +13,7 @@ func (p Part) Proto() *pb.Part {
 		Index: uint32(p.Index), Last: p.Last, Seal: p.Seal[:], FirstHolder: p.Holders[0], SecondHolder: p.Holders[1], UnixMs: p.Time,
 		Position: uint64(p.Position), DurationMs: p.DurationMs, Discontinuity: p.Discontinuity, Private: p.Private,
 		Renditions: convert(p.Renditions, func(r PartRendition) *pb.PartRendition {
-			return &pb.PartRendition{Name: r.Name, Hash: r.Hash[:], Bytes: r.Bytes, EndTicks: r.EndTicks}
+			return &pb.PartRendition{Name: r.Name, Hash: r.Hash[:], Bytes: r.Bytes, EndTicks: r.EndTicks, ResultId: r.ResultID.Bytes()}
 		}),
 	}
 }
@@ -26,7 +26,7 @@ func partOf(m *pb.Part) Part {
 		Index: int(m.Index), Last: m.Last, Seal: hashOf(m.Seal), Holders: [2]string{m.FirstHolder, m.SecondHolder}, Time: m.UnixMs,
 		Position: proof.Position(m.Position), DurationMs: m.DurationMs, Discontinuity: m.Discontinuity, Private: m.Private,
 		Renditions: convert(m.Renditions, func(r *pb.PartRendition) PartRendition {
-			return PartRendition{r.Name, hashOf(r.Hash), r.Bytes, r.EndTicks}
+			return PartRendition{r.Name, hashOf(r.Hash), ResultIDFromBytes(r.ResultId), r.Bytes, r.EndTicks}
 		}),
 	}
 }

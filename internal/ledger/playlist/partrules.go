@@ -128,7 +128,7 @@ func (ch *channel) showLastParts(s *slot, version uint32) {
 	ch.showParts(s, version)
 	last := &s.committed.Parts[len(parts)-1]
 	s.entry.Time, s.entry.Discontinuity, s.entry.Private = last.Time, last.Discontinuity, s.entry.Private || last.Private
-	s.entry.Renditions = withPartHashes(s.entry.Renditions, parts)
+	s.entry.Renditions = namingTheirParts(s.entry.Renditions, parts)
 }
 
 // cutShort makes a gap of a segment that will never end, and whose position cannot be used again because viewers have seen some of it.

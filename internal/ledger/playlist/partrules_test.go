@@ -54,8 +54,8 @@ func TestOnlyAPositionsHolderAddsItsNextPart(t *testing.T) {
 }
 
 func TestAWithdrawalLastsAsLongAsItsEntry(t *testing.T) {
-	l, wrong := newLeader(), proof.Sum([]byte("wrong"))
-	withdraw := &pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{Hashes: [][]byte{wrong[:]}}}}
+	l, wrong := newLeader(), ResultID{1}
+	withdraw := &pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{ResultIds: [][]byte{wrong[:]}}}}
 	l.apply(newStart("news", "nonce"), decideOf(l.openOf("news", 1, 0, "source", 1, 0), listingBy("gateway"), 12_000))
 	require.NotEmpty(t, l.apply(withdraw).Changed)
 	require.Empty(t, l.apply(withdraw).Changed, "a repeat")

@@ -43,6 +43,8 @@ type PartRendition struct {
 	Name string
 	// Hash is that of the media, which the receipt names.
 	Hash proof.Hash
+	// ResultID is zero for the audio rendition.
+	ResultID ResultID
 	// Bytes counts the media and the proof that is served after it.
 	Bytes uint32
 	// EndTicks is the time from the segment's first frame to the next part's first or to the segment's end, at 90 kHz. It is 0 if that is not known.

@@ -11,66 +11,64 @@ import (
 
 // This file says what else cannot stand if one output is wrong.
 
-// partHashBytes is how much of each part's hash a Rendition keeps. No cheat can make a wrong part share that much with a right one.
-const partHashBytes = 10
-
-// HasPart reports whether a shown part with this hash is among those that make the rendition up.
-func (r *Rendition) HasPart(hash proof.Hash) bool {
-	for rest := r.PartHashes; len(rest) >= partHashBytes; rest = rest[partHashBytes:] {
-		if rest[:partHashBytes] == string(hash[:partHashBytes]) {
+// HasPart reports whether a shown part is among those that make the rendition up.
+func (r *Rendition) HasPart(id ResultID) bool {
+	for rest := r.PartResultIDs; len(rest) >= resultIDBytes; rest = rest[resultIDBytes:] {
+		if rest[:resultIDBytes] == string(id[:]) {
 			return true
 		}
 	}
 	return false
 }
 
-// withPartHashes returns a copy of a segment's renditions that name their parts. One with a gap in its parts names none, since another worker may have made it.
-func withPartHashes(renditions []Rendition, parts []Part) []Rendition {
+// namingTheirParts returns a copy of a segment's renditions, with PartResultIDs.
+// One with a gap in its parts names none, since another worker may have made it.
+func namingTheirParts(renditions []Rendition, parts []Part) []Rendition {
 	renditions = slices.Clone(renditions)
 	for i := range renditions {
 		r := &renditions[i]
-		if hashes := hashesOf(parts, r.Name); len(hashes) == len(parts) && parts[len(parts)-1].Last {
-			r.PartHashes = joinStarts(hashes)
+		if ids := resultIDsOf(parts, r.Name); r.ResultID != (ResultID{}) && len(ids) == len(parts) && parts[len(parts)-1].Last {
+			r.PartResultIDs = joinResultIDs(ids)
 		}
 	}
 	return renditions
 }
 
-func joinStarts(hashes []proof.Hash) string {
-	joined := make([]byte, 0, proof.MaxParts*partHashBytes)
-	for _, hash := range hashes {
-		joined = append(joined, hash[:partHashBytes]...)
+func joinResultIDs(ids []ResultID) string {
+	joined := make([]byte, 0, proof.MaxParts*resultIDBytes)
+	for _, id := range ids {
+		joined = append(joined, id[:]...)
 	}
 	return string(joined)
 }
 
-// hashesOf returns those of one rendition's parts, in order.
-func hashesOf(parts []Part, rendition string) []proof.Hash {
-	hashes := make([]proof.Hash, 0, len(parts))
+// resultIDsOf returns those of one rendition's parts, in order.
+func resultIDsOf(parts []Part, rendition string) []ResultID {
+	ids := make([]ResultID, 0, len(parts))
 	for i := range parts {
 		if r := parts[i].Find(rendition); r != nil {
-			hashes = append(hashes, r.Hash)
+			ids = append(ids, r.ResultID)
 		}
 	}
-	return hashes
+	return ids
 }
 
 // spoiledBy returns a wrong output, and what it spoils of its segment. A wrong part spoils the later ones, which were encoded on
 // top of it, and the whole that they make up. A wrong whole spoils all its parts, since a verdict does not say which differ.
-func spoiledBy(wrong proof.Hash, parts []Part, wholes []Rendition) []proof.Hash {
-	spoiled := []proof.Hash{wrong}
+func spoiledBy(wrong ResultID, parts []Part, wholes []Rendition) []ResultID {
+	spoiled := []ResultID{wrong}
 	for _, whole := range wholes {
 		switch {
 		case whole.HasPart(wrong):
-			spoiled = append(spoiled, whole.Hash)
-		case whole.Hash == wrong && whole.PartHashes != "":
-			spoiled = append(spoiled, hashesOf(parts, whole.Name)...)
+			spoiled = append(spoiled, whole.ResultID)
+		case whole.ResultID == wrong && whole.PartResultIDs != "":
+			spoiled = append(spoiled, resultIDsOf(parts, whole.Name)...)
 		}
 	}
 	for i, part := range parts {
 		for _, r := range part.Renditions {
-			if r.Hash == wrong {
-				spoiled = append(spoiled, hashesOf(parts[i+1:], r.Name)...)
+			if r.ResultID == wrong {
+				spoiled = append(spoiled, resultIDsOf(parts[i+1:], r.Name)...)
 			}
 		}
 	}

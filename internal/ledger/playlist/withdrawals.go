@@ -12,7 +12,7 @@ import (
 // See journal/bugs/checks/half-withdrawn-video.md.
 
 const (
-	// MaxWithdrawn bounds the hashes of one Withdraw. It is every rendition of a segment, whole and in parts.
+	// MaxWithdrawn bounds the IDs of one Withdraw. It is every rendition of a segment, whole and in parts.
 	MaxWithdrawn = proof.MaxRenditions * (proof.MaxParts + 1)
 	// maxWithdrawals bounds those that a channel keeps. The oldest are dropped.
 	maxWithdrawals = 4096
@@ -21,16 +21,16 @@ const (
 // A Withdrawal names a listed rendition, or a part's media, that must no longer be served.
 type Withdrawal struct {
 	Position proof.Position
-	Hash     proof.Hash
+	ResultID ResultID
 }
 
-// Withdrawn reports whether a position's rendition or part with this hash was found wrong.
-func (v *View) Withdrawn(position proof.Position, hash proof.Hash) bool {
-	return slices.Contains(v.Withdrawals, Withdrawal{position, hash})
+// Withdrawn reports whether a position's rendition or part was found wrong.
+func (v *View) Withdrawn(position proof.Position, id ResultID) bool {
+	return slices.Contains(v.Withdrawals, Withdrawal{position, id})
 }
 
 func validWithdraw(m *pb.Withdraw) bool {
-	return len(m.Hashes) <= MaxWithdrawn && !slices.ContainsFunc(m.Hashes, func(hash []byte) bool { return !validDigest(hash) })
+	return len(m.ResultIds) <= MaxWithdrawn && !slices.ContainsFunc(m.ResultIds, func(id []byte) bool { return !ValidResultID(id) })
 }
 
 // A WrongOutput is one that a Withdraw has named. A recording may have it, so it is kept until a recorder confirms that none does.
@@ -72,8 +72,8 @@ func (ch *channel) withdraw(cmd *pb.Withdraw, out *Outcome) Result {
 	if !mayBeShown && cmd.EarlierBroadcast == 0 {
 		return Result{Refusal: ErrTooLate}
 	}
-	for _, hash := range cmd.Hashes {
-		wrong := WrongOutput{Withdrawal{position, hashOf(hash)}, cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
+	for _, id := range cmd.ResultIds {
+		wrong := WrongOutput{Withdrawal{position, ResultIDFromBytes(id)}, cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
 		if !slices.Contains(ch.wrongOutputs, wrong) {
 			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
 		}
@@ -97,8 +97,8 @@ func (ch *channel) withdrawSpoiled(first, last proof.Position) (changed bool) {
 		if wrong.Position < max(first, s.oldest()) || wrong.Position > last {
 			continue
 		}
-		for _, hash := range spoiledBy(wrong.Hash, s.partsAt(wrong.Position), s.renditionsAt(wrong.Position)) {
-			if w := (Withdrawal{wrong.Position, hash}); !slices.Contains(s.withdrawals, w) {
+		for _, id := range spoiledBy(wrong.ResultID, s.partsAt(wrong.Position), s.renditionsAt(wrong.Position)) {
+			if w := (Withdrawal{wrong.Position, id}); !slices.Contains(s.withdrawals, w) {
 				s.withdrawals, changed = withNewest(s.withdrawals, w), true
 			}
 		}
@@ -133,16 +133,16 @@ func (s *window) sweepWithdrawals() {
 }
 
 func (w Withdrawal) proto() *pb.Withdrawal {
-	return &pb.Withdrawal{Position: uint64(w.Position), Hash: w.Hash[:]}
+	return &pb.Withdrawal{Position: uint64(w.Position), ResultId: w.ResultID[:]}
 }
 
 func withdrawalOf(m *pb.Withdrawal) Withdrawal {
-	return Withdrawal{proof.Position(m.GetPosition()), hashOf(m.GetHash())}
+	return Withdrawal{proof.Position(m.GetPosition()), ResultIDFromBytes(m.GetResultId())}
 }
 
 // Proto is for feeds and commands.
 func (w WrongOutput) Proto() *pb.Withdrawal {
-	return &pb.Withdrawal{Position: uint64(w.Position), Hash: w.Hash[:], Broadcast: w.Broadcast}
+	return &pb.Withdrawal{Position: uint64(w.Position), ResultId: w.ResultID[:], Broadcast: w.Broadcast}
 }
 
 // WrongOutputOf undoes Proto.

@@ -12,14 +12,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// The first segment of these tests has three parts. Each rendition's hash is its number here, and those of its parts follow that.
+// The first segment of these tests has three parts. Each rendition's ResultID is its number here, and those of its parts follow that.
+// All have the same hash, as copies would.
 // The last part of "remade" is a gap.
-var wholeHashes = []Rendition{{Name: "high", Hash: proof.Hash{10}}, {Name: "low", Hash: proof.Hash{20}}, {Name: "remade", Hash: proof.Hash{30}}}
+var numberedWholes = []Rendition{{Name: "high", ResultID: ResultID{10}}, {Name: "low", ResultID: ResultID{20}}, {Name: "remade", ResultID: ResultID{30}}}
 
 func numberedPart(index int, wholes []Rendition) *pb.Part {
 	part := Part{Index: index, Last: index == 2, Seal: proof.Hash{byte(index)}}
 	for _, r := range wholes {
-		part.Renditions = append(part.Renditions, PartRendition{Name: r.Name, Hash: proof.Hash{r.Hash[0] + 1 + byte(index)}})
+		part.Renditions = append(part.Renditions, PartRendition{Name: r.Name, ResultID: ResultID{r.ResultID[0] + 1 + byte(index)}})
 	}
 	return part.Proto()
 }
@@ -30,7 +31,7 @@ func showingTwoParts(t *testing.T) *leader {
 	for index := range 2 {
 		cmd := l.aboutHeader("lease", 1)
 		cmd.Op = &pb.Command_AddPart{AddPart: &pb.AddPart{
-			Segment: SegmentOf(cmd), Part: numberedPart(index, wholeHashes), Input: &pb.PartInput{Engines: make([]string, 3)},
+			Segment: SegmentOf(cmd), Part: numberedPart(index, numberedWholes), Input: &pb.PartInput{Engines: make([]string, 3)},
 		}}
 		require.Zero(t, l.apply(cmd).Results[0].Refusal)
 	}
@@ -38,18 +39,18 @@ func showingTwoParts(t *testing.T) *leader {
 }
 
 func (l *leader) listLastPart(t *testing.T) {
-	cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: wholeHashes}, 30_000)
-	cmd.GetDecide().PartsSeen, cmd.GetDecide().Parts = 2, []*pb.Part{numberedPart(2, wholeHashes[:2])}
+	cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: numberedWholes}, 30_000)
+	cmd.GetDecide().PartsSeen, cmd.GetDecide().Parts = 2, []*pb.Part{numberedPart(2, numberedWholes[:2])}
 	require.Zero(t, l.apply(cmd).Results[0].Refusal)
 }
 
 func (l *leader) findWrong(t *testing.T, number byte) {
-	hash := proof.Hash{number}
-	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{Hashes: [][]byte{hash[:]}}}}).Results[0].Refusal)
+	id := ResultID{number}
+	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: &pb.Withdraw{ResultIds: [][]byte{id[:]}}}}).Results[0].Refusal)
 }
 
 func numbersOf(withdrawals []Withdrawal) []byte {
-	return convert(withdrawals, func(w Withdrawal) byte { return w.Hash[0] })
+	return convert(withdrawals, func(w Withdrawal) byte { return w.ResultID[0] })
 }
 
 func TestAWrongOutputSpoilsOnlyWhatWasMadeWithIt(t *testing.T) {
@@ -86,7 +87,7 @@ func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
 }
 
 func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
-	l, wrong := showingTwoParts(t), Withdrawal{Hash: proof.Hash{12}}
+	l, wrong := showingTwoParts(t), Withdrawal{ResultID: ResultID{12}}
 	l.listLastPart(t)
 	l.wait((48 * time.Hour).Milliseconds())
 	require.Empty(t, l.machine.AppendActive(nil))
@@ -120,12 +121,12 @@ func (l *leader) confirmWithdrawal(t *testing.T, done WrongOutput) {
 }
 
 func (l *leader) withdrawFromBeforeARestore(t *testing.T, wrong WrongOutput) {
-	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), Hashes: [][]byte{wrong.Hash[:]}, EarlierBroadcast: wrong.Broadcast}
+	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), ResultIds: [][]byte{wrong.ResultID[:]}, EarlierBroadcast: wrong.Broadcast}
 	require.Zero(t, l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Withdraw{Withdraw: withdraw}}).Results[0].Refusal)
 }
 
 func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
-	wrong := WrongOutput{Withdrawal{500, proof.Hash{12}}, 7}
+	wrong := WrongOutput{Withdrawal{500, ResultID{12}}, 7}
 	for _, l := range []*leader{newLeader(), showingTwoParts(t)} {
 		require.True(t, l.machine.OwesWithdrawal("news", wrong.Withdrawal, wrong.Broadcast))
 		l.withdrawFromBeforeARestore(t, wrong)
@@ -146,7 +147,7 @@ func TestAWrongOutputIsFedThoughTheBackupLacksItsBroadcast(t *testing.T) {
 func TestWrongOutputsThatNoRecorderConfirmsAreBoundedAndGoWithTheirChannel(t *testing.T) {
 	l := newLeader()
 	for position := range proof.Position(maxWithdrawals + 1) {
-		l.withdrawFromBeforeARestore(t, WrongOutput{Withdrawal{position, proof.Hash{12}}, 1})
+		l.withdrawFromBeforeARestore(t, WrongOutput{Withdrawal{position, ResultID{12}}, 1})
 	}
 	require.Len(t, l.machine.channels["news"].wrongOutputs, maxWithdrawals)
 	l.apply(&pb.Command{Channel: "news", Op: &pb.Command_Forget{Forget: &pb.Forget{Ends: 1}}})

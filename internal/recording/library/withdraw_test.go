@@ -38,9 +38,9 @@ func TestWithdrawnVideoLeavesARecordingItsClipsAndTheirMP4s(t *testing.T) {
 	wholeMP4 := text(earlier, library.MP4File)
 	require.Contains(t, text(source, "720p.m3u8"), "720p/1-")
 
-	withdrawals := []recording.Withdrawal{{Cursor: writer.OpenPage[1].Cursor, Hash: proof.Sum(writer.Content("720p", 1))}}
+	withdrawals := []recording.Withdrawal{{Cursor: writer.OpenPage[1].Cursor, ResultID: recordingtest.ResultID("720p", 1)}}
 	for _, name := range names {
-		withdrawals = append(withdrawals, recording.Withdrawal{Cursor: writer.OpenPage[2].Cursor, Hash: proof.Sum(writer.Content(name, 2))})
+		withdrawals = append(withdrawals, recording.Withdrawal{Cursor: writer.OpenPage[2].Cursor, ResultID: recordingtest.ResultID(name, 2)})
 	}
 	for _, some := range [][]recording.Withdrawal{withdrawals[:2], withdrawals, withdrawals} {
 		require.NoError(t, w.library.WithdrawFromRecordings(t.Context(), news, some))

@@ -112,6 +112,7 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 		outputs, blobs[proof.Sum(data)] = append(outputs, data), data
 		e.Listing.Renditions = append(e.Listing.Renditions, playlist.Rendition{
 			Name: rung.Name, Hash: proof.Sum(data), Bytes: uint32(len(data)), Width: 2 * rung.Height, Height: rung.Height, Codecs: "avc1.64001f",
+			ResultID: ResultID(rung.Name, number),
 		})
 	}
 	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
@@ -153,4 +154,9 @@ func Serve(t testing.TB, recorders ...http.Handler) *library.Client {
 	}
 	client.Transport.MaxIdleConnsPerHost = 16
 	return client
+}
+
+// ResultID returns that of one rendition of a recording's entry with this number.
+func ResultID(rendition string, number int) playlist.ResultID {
+	return playlist.ResultIDOf(&proof.Receipt{Job: proof.Job{Position: proof.Position(number), Profile: proof.Profile{Name: rendition}}})
 }

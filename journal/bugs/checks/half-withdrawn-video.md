@@ -70,22 +70,23 @@ The first build refused the confirmation for a channel that the restored group h
 
 - The referee's disk is lost, and every gateway that heard it dies, before any of them reaches the ledger. The verdict then exists nowhere.
 - The group takes a verdict after its last backup, and is restored before any recorder hears it. The referee has dropped it by then. The archive would have to carry wrong outputs.
-- A withdrawal names a hash, and not a job. So a verdict on a worker that signed for a copy of another rendition withdraws that right one. `TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal` is marked; it signs the verdict itself.
-  The rendition's name would not be enough: a substitute lists the same bytes under another name, and a cheat can copy an earlier part of its own rendition.
 
-## A cure for copies, which is not in the product
+## The cure for copies
+
+A withdrawal named a hash, and not a job. So a verdict on a worker that signed for a copy of another rendition withdrew that right one. `TestAVerdictOnACopyOfAnotherRenditionLeavesTheOriginal` shows it, with a verdict that it signs itself.
+The rendition's name would not be enough: a substitute lists the same bytes under another name, and a cheat can copy an earlier part of its own rendition.
 
 **Can a real gateway bring a copy to a referee?** By the code, yes. It accuses a signed receipt even if the bytes are malformed or never come. So a cheat needs only the hash, and it knows that of the source too.
-No run has shown it. A worker that gave every job the 720p output was not seen convicted, with or without the patch. Probably its copies overran the smaller jobs' bounds, which counts as a failure. That was not traced.
+No run has shown it. A worker that gave every job the 720p output was not seen convicted, before or after the cure. Probably its copies overran the smaller jobs' bounds, which counts as a failure. That was not traced.
 
-[The patch](half-withdrawn-video.patch) gives each shown rendition and part a result ID: 10 bytes of the hash of its job and its output. A withdrawal names that ID everywhere. Run `make generate` after applying it.
+Each shown rendition and part now has a result ID: 10 bytes of the hash of its job and its output. A withdrawal names that ID everywhere.
 A job has its rendition, its part and its engine. A substitute has its original's ID. The source and the audio have none, so they cannot be withdrawn. It costs 12 bytes for each rendition and part of a low-latency channel.
 
-The patch mends two more faults, both found by reading.
+That mends two more faults, both found by reading.
 
-- A gateway withdraws an output whose rerun is on the docket as soon as any receipt with that hash is accused, at any position, with no verdict. The patch removes that, since a referee now tells the group itself.
-- A Decide may bring `part_hashes` of any length. The patch has the group refuse it.
+- A gateway withdrew an output whose rerun was on the docket as soon as any receipt with that hash was accused, at any position, with no verdict. That is gone, since a referee now tells the group itself.
+- A Decide could bring its parts' hashes, of any length. The group now refuses it.
 
 With it, the marked test passes, as do the other tests in `e2e/parts*_test.go`, once each. One run of `withdrawn-parts`, with `settle_s=0`, broke no promise. It caught 20 cheats, and made 24,618 checks of P3.
 
-**What is missing:** a second reader, the planted faults of `e2e/promises`, a real worker that copies, a test that copies an earlier part, and a test of a rerun that fails on the docket.
+**Not tested:** a real worker that copies, a copy of an earlier part, and a rerun that fails on the docket.

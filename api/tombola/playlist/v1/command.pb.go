@@ -958,9 +958,9 @@ func (x *AddPart) GetStale() bool {
 
 // Withdraw says that a referee has found renditions or parts of a position wrong, though they may have been shown.
 type Withdraw struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Position uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
-	Hashes   [][]byte               `protobuf:"bytes,2,rep,name=hashes" json:"hashes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Position  uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	ResultIds [][]byte               `protobuf:"bytes,2,rep,name=result_ids,json=resultIds" json:"result_ids,omitempty"`
 	// Their broadcast, if that began before the last restore. The group may then know nothing of their position.
 	EarlierBroadcast uint64 `protobuf:"varint,3,opt,name=earlier_broadcast,json=earlierBroadcast" json:"earlier_broadcast,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1004,9 +1004,9 @@ func (x *Withdraw) GetPosition() uint64 {
 	return 0
 }
 
-func (x *Withdraw) GetHashes() [][]byte {
+func (x *Withdraw) GetResultIds() [][]byte {
 	if x != nil {
-		return x.Hashes
+		return x.ResultIds
 	}
 	return nil
 }
@@ -2161,10 +2161,11 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x05input\x18\x03 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\x12\x18\n" +
 	"\achecked\x18\x04 \x01(\bR\achecked\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x12R\aexpires\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05stale\"k\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05stale\"r\n" +
 	"\bWithdraw\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\fR\x06hashes\x12+\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"result_ids\x18\x02 \x03(\fR\tresultIds\x12+\n" +
 	"\x11earlier_broadcast\x18\x03 \x01(\x04R\x10earlierBroadcast\">\n" +
 	"\x04Note\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +

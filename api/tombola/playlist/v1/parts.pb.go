@@ -154,6 +154,7 @@ type PartRendition struct {
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
 	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
 	EndTicks      uint32                 `protobuf:"varint,4,opt,name=end_ticks,json=endTicks" json:"end_ticks,omitempty"`
+	ResultId      []byte                 `protobuf:"bytes,5,opt,name=result_id,json=resultId" json:"result_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *PartRendition) GetEndTicks() uint32 {
 		return x.EndTicks
 	}
 	return 0
+}
+
+func (x *PartRendition) GetResultId() []byte {
+	if x != nil {
+		return x.ResultId
+	}
+	return nil
 }
 
 type PartInput struct {
@@ -331,7 +339,7 @@ func (x *CommittedParts) GetInput() *PartInput {
 type Withdrawal struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
-	Hash     []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	ResultId []byte                 `protobuf:"bytes,2,opt,name=result_id,json=resultId" json:"result_id,omitempty"`
 	// That of a WrongOutput. A view's withdrawals have none.
 	Broadcast     uint64 `protobuf:"varint,3,opt,name=broadcast" json:"broadcast,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -375,9 +383,9 @@ func (x *Withdrawal) GetPosition() uint64 {
 	return 0
 }
 
-func (x *Withdrawal) GetHash() []byte {
+func (x *Withdrawal) GetResultId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.ResultId
 	}
 	return nil
 }
@@ -409,23 +417,24 @@ const file_tombola_playlist_v1_parts_proto_rawDesc = "" +
 	"durationMs\x12$\n" +
 	"\rdiscontinuity\x18\n" +
 	" \x01(\bR\rdiscontinuity\x12\x18\n" +
-	"\aprivate\x18\v \x01(\bR\aprivate\"j\n" +
+	"\aprivate\x18\v \x01(\bR\aprivate\"\x87\x01\n" +
 	"\rPartRendition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\rR\x05bytes\x12\x1b\n" +
-	"\tend_ticks\x18\x04 \x01(\rR\bendTicks\"O\n" +
+	"\tend_ticks\x18\x04 \x01(\rR\bendTicks\x12\x1b\n" +
+	"\tresult_id\x18\x05 \x01(\fR\bresultId\"O\n" +
 	"\tPartInput\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x18\n" +
 	"\aengines\x18\x03 \x03(\tR\aengines\"w\n" +
 	"\x0eCommittedParts\x12/\n" +
 	"\x05parts\x18\x01 \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x124\n" +
-	"\x05input\x18\x02 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\"Z\n" +
+	"\x05input\x18\x02 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\"c\n" +
 	"\n" +
 	"Withdrawal\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x1c\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
+	"\tresult_id\x18\x02 \x01(\fR\bresultId\x12\x1c\n" +
 	"\tbroadcast\x18\x03 \x01(\x04R\tbroadcastBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (

@@ -94,16 +94,19 @@ func (x *Rung) GetMaxFrameRate() uint32 {
 
 // A Rendition is one output of a listed segment.
 type Rendition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
-	Bytes         uint32                 `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
-	Width         uint32                 `protobuf:"varint,4,opt,name=width" json:"width,omitempty"`
-	Height        uint32                 `protobuf:"varint,5,opt,name=height" json:"height,omitempty"`
-	Codecs        string                 `protobuf:"bytes,6,opt,name=codecs" json:"codecs,omitempty"`
-	FrameRate     uint32                 `protobuf:"varint,7,opt,name=frame_rate,json=frameRate" json:"frame_rate,omitempty"`
-	Flags         uint32                 `protobuf:"varint,8,opt,name=flags" json:"flags,omitempty"`
-	PartHashes    []byte                 `protobuf:"bytes,9,opt,name=part_hashes,json=partHashes" json:"part_hashes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	Hash      []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	Bytes     uint32                 `protobuf:"varint,3,opt,name=bytes" json:"bytes,omitempty"`
+	Width     uint32                 `protobuf:"varint,4,opt,name=width" json:"width,omitempty"`
+	Height    uint32                 `protobuf:"varint,5,opt,name=height" json:"height,omitempty"`
+	Codecs    string                 `protobuf:"bytes,6,opt,name=codecs" json:"codecs,omitempty"`
+	FrameRate uint32                 `protobuf:"varint,7,opt,name=frame_rate,json=frameRate" json:"frame_rate,omitempty"`
+	Flags     uint32                 `protobuf:"varint,8,opt,name=flags" json:"flags,omitempty"`
+	// The group fills this in, and refuses a Decide that has it.
+	PartResultIds []byte `protobuf:"bytes,9,opt,name=part_result_ids,json=partResultIds" json:"part_result_ids,omitempty"`
+	// Names its job and its hash together. Without one, it cannot be withdrawn.
+	ResultId      []byte `protobuf:"bytes,10,opt,name=result_id,json=resultId" json:"result_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,9 +197,16 @@ func (x *Rendition) GetFlags() uint32 {
 	return 0
 }
 
-func (x *Rendition) GetPartHashes() []byte {
+func (x *Rendition) GetPartResultIds() []byte {
 	if x != nil {
-		return x.PartHashes
+		return x.PartResultIds
+	}
+	return nil
+}
+
+func (x *Rendition) GetResultId() []byte {
+	if x != nil {
+		return x.ResultId
 	}
 	return nil
 }
@@ -782,7 +792,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12$\n" +
-	"\x0emax_frame_rate\x18\x04 \x01(\rR\fmaxFrameRate\"\xe5\x01\n" +
+	"\x0emax_frame_rate\x18\x04 \x01(\rR\fmaxFrameRate\"\x89\x02\n" +
 	"\tRendition\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
@@ -792,9 +802,10 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\x06codecs\x18\x06 \x01(\tR\x06codecs\x12\x1d\n" +
 	"\n" +
 	"frame_rate\x18\a \x01(\rR\tframeRate\x12\x14\n" +
-	"\x05flags\x18\b \x01(\rR\x05flags\x12\x1f\n" +
-	"\vpart_hashes\x18\t \x01(\fR\n" +
-	"partHashes\"\xdc\x01\n" +
+	"\x05flags\x18\b \x01(\rR\x05flags\x12&\n" +
+	"\x0fpart_result_ids\x18\t \x01(\fR\rpartResultIds\x12\x1b\n" +
+	"\tresult_id\x18\n" +
+	" \x01(\fR\bresultId\"\xdc\x01\n" +
 	"\aListing\x12>\n" +
 	"\n" +
 	"renditions\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.RenditionR\n" +

@@ -267,7 +267,7 @@ func (x *Withdrawals) GetWithdrawals() []*Withdrawal {
 type Withdrawal struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Cursor            *v1.Cursor             `protobuf:"bytes,1,opt,name=cursor" json:"cursor,omitempty"`
-	Hash              []byte                 `protobuf:"bytes,2,opt,name=hash" json:"hash,omitempty"`
+	ResultId          []byte                 `protobuf:"bytes,2,opt,name=result_id,json=resultId" json:"result_id,omitempty"`
 	ListedAfterUnixMs uint64                 `protobuf:"varint,3,opt,name=listed_after_unix_ms,json=listedAfterUnixMs" json:"listed_after_unix_ms,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -310,9 +310,9 @@ func (x *Withdrawal) GetCursor() *v1.Cursor {
 	return nil
 }
 
-func (x *Withdrawal) GetHash() []byte {
+func (x *Withdrawal) GetResultId() []byte {
 	if x != nil {
-		return x.Hash
+		return x.ResultId
 	}
 	return nil
 }
@@ -576,11 +576,11 @@ const file_tombola_recording_v1_spool_proto_rawDesc = "" +
 	"\topen_page\x18\x05 \x01(\fR\bopenPage\"\x88\x01\n" +
 	"\vWithdrawals\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12B\n" +
-	"\vwithdrawals\x18\x02 \x03(\v2 .tombola.recording.v1.WithdrawalR\vwithdrawals\"}\n" +
+	"\vwithdrawals\x18\x02 \x03(\v2 .tombola.recording.v1.WithdrawalR\vwithdrawals\"\x86\x01\n" +
 	"\n" +
 	"Withdrawal\x12*\n" +
-	"\x06cursor\x18\x01 \x01(\v2\x12.tombola.v1.CursorR\x06cursor\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\x12/\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x12.tombola.v1.CursorR\x06cursor\x12\x1b\n" +
+	"\tresult_id\x18\x02 \x01(\fR\bresultId\x12/\n" +
 	"\x14listed_after_unix_ms\x18\x03 \x01(\x04R\x11listedAfterUnixMs\"x\n" +
 	"\rGetTipRequest\x125\n" +
 	"\achannel\x18\x01 \x01(\v2\x1b.tombola.v1.RecordedChannelR\achannel\x12\x1c\n" +
