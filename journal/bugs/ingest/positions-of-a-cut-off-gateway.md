@@ -14,7 +14,7 @@ It does so in the poll that decides whether to send encoders away, and before th
 | The group adds a gap for each 2 s between a broadcast's last position and the next start | It cannot tell a stream that was lost from an encoder that had stopped, so every restart would get gaps for video that never was |
 | Telling only when the segment is refused | A request for a position waits 2.5 s for the ledger, and the encoder can be gone by then |
 
-**Test.** `TestASegmentThatReachedACutOffGatewayIsAGapThoughItsEncoderMoves`, in `e2e`.
+**Test.** `TestASegmentThatReachedACutOffGatewayHasAPlaceThoughItsEncoderMoves`, in `e2e`.
 
 **Cost.** One more request between gateways every 250 ms while one is cut off. Viewers of a channel that moves see one more gap, where they saw a jump. The retry of an upload that was refused there is checked in full, and stays a gap if it comes after its 6 s.
 

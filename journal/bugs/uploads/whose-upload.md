@@ -67,7 +67,7 @@ The wider stories found one more: a second variant's first file, still waiting w
 The same attempt then found that an outage of the ledger let a refused second sender in, on 8 channels of 24. The group missed the files that the gateway took meanwhile, and the second sender's next continued that stale trail exactly.
 The gateway now tells the group of those files before it asks about any other. A file that does not continue its broadcast waits for the group, and starts nothing.
 My first form let a file wait 2.5 s for the group when there was a second sender, and that one's file of the same number passed it. `TestASecondSenderStaysOutThroughAnOutageOfTheLedger` shows both.
-That fix also asked for unbroken continuity counters in a next file. A lone sender whose counters begin anew in each file then waited 2.5 s with its second, and a gateway that was cut off sent it away first, with no gap. `TestASegmentThatReachedACutOffGatewayIsAGapThoughItsEncoderMoves` failed in half of its runs. Counters now matter only where there has been a rival.
+That fix also asked for unbroken continuity counters in a next file. A lone sender whose counters begin anew in each file then waited 2.5 s with its second, and a gateway that was cut off sent it away first, with no gap. `TestASegmentThatReachedACutOffGatewayHasAPlaceThoughItsEncoderMoves` failed in half of its runs. Counters now matter only where there has been a rival.
 
 ## Later
 
