@@ -133,10 +133,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What each way in costs, in delay and CPU](decisions/measurements/ingest-delay-and-cost.md)
 - [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
+- [The outside check of this release](decisions/measurements/last-outside-check.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
 - [The shocks, beside the last release](decisions/measurements/shocks-measured.md)
 - [The figures of the first streaming release](decisions/measurements/streaming-figures.md) *(replaced)*
+- [Three versions in turn, and the runs behind the manual's figures](decisions/measurements/three-versions.md)
 - [The figures of the whole-segment design](decisions/measurements/whole-segment-figures.md) *(replaced)*
 
 ### Overload

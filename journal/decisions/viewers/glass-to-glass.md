@@ -37,7 +37,9 @@ In that version our own player was once 7.6 s behind, by SRT with B-frames, 15 t
 
 | Run | Ours | Stock hls.js | MediaMTX, steered | MediaMTX, stock |
 |---|---|---|---|---|
-| Three in a row | 1,345; 1,375; 1,387 | 1,779; 1,775; 1,870 | 1,112; 1,125; 1,121 | 1,596; 1,475; 1,554 |
+| `b3e23e4b`, on eight cores, with no stall | 1,320; 1,334; 1,318 | 1,803; 1,684; 1,651 | 1,103; 1,101; 1,101 | 1,470; 1,200; 1,468 |
+| The same with whole segments, in turn with those | 3,886; 3,883; 3,879 | 7,053; 7,266; 7,345 | 1,119; 1,084; 1,096 | 1,753; 1,434; 1,463 |
+| Three in a row, on an earlier build like all below | 1,345; 1,375; 1,387 | 1,779; 1,775; 1,870 | 1,112; 1,125; 1,121 | 1,596; 1,475; 1,554 |
 | Three before those, during and after an overload of the machine | 1,509; 2,725; 1,326 | 1,792; 4,209; 1,710 | 1,108; 1,175; 1,109 | 1,509; 1,409; 1,509 |
 | Two B-frames | 1,527 | 1,809 | 1,260 | 1,693 |
 | Workers 80 ms away, there and back | 1,376 | 1,693 | | |
