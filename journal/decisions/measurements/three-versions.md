@@ -179,6 +179,15 @@ release/half-kestrel@32 rc0 steal5 n=90000,0,0,0 w=40.5/103.5/207.2 st=0 gw=7.03
 host wait 7.04
 kestrel,dur=40@32 rc0 steal6 n=120000,0,0,0 w=93.2/383.3/580.9 st=0 gw=11.75 pay=1.065 MISS stall_hold_ms.max=472.8
 half-kestrel@32 rc0 steal2 n=90000,0,0,0 w=37.4/79.4/146.1 st=0 gw=6.666 pay=1.054
+
+== On b3e23e4bf. Side by side on a busy host, host wait 153.13. No broken promise. 1080p60, then 720p30.
+real-video-waits@8 rc0 steal34 n=50,0,0,0 wait_ms=126.4/309.7/309.7,88.4/161.5/161.5 floor_ms=2081,1259
+real-video-waits@8 rc0 steal32 n=50,0,0,0 wait_ms=121.2/197.9/197.9,87/115.5/115.5 floor_ms=2375,1191
+real-video-waits@8 rc0 steal32 n=50,0,0,0 wait_ms=119.2/207.3/207.3,87.4/98.4/98.4 floor_ms=2146,1095
+smoke@2 rc0 steal14 n=1500,0,0,0 w=42/108.6/167.8 st=0
+smoke@2 rc0 steal3 n=1500,0,0,0 w=35.4/56.3/69.5 st=0
+smoke@2 rc0 steal13 n=1500,0,0,0 w=42/87.5/130.4 st=0
+low-latency-kestrel,dur=105@3 rc0 steal14 n=10491,0,0,0 w=156.1/1230/1630 st=300 viewer_hours=5.736 delay_ms=1790/2890/3160 MISS delay_ms.p50=1790 stalls_per_hour=52.3
 ```
 
 ## Earlier figures that were not measured again
