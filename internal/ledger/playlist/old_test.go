@@ -59,6 +59,11 @@ func TestALogOfVersion5ReplaysToEachOfItsSnapshots(t *testing.T) {
 	replay(t, "testdata/released-0855db6f.gz")
 }
 
+// f416694f wrote the logs of its transcripts, of its other tests and of random commands, with the snapshot after every fourth entry.
+func TestALogOfVersion6ReplaysToEachOfItsSnapshots(t *testing.T) {
+	replay(t, "testdata/released-f416694f.gz")
+}
+
 func (m *Machine) replay(t *testing.T, entry []byte) {
 	_, err := m.ApplyEntry(entry)
 	require.NoError(t, err)
