@@ -17,11 +17,15 @@ import (
 
 // In the archive of 0855db6f, "backup" is of its folder. That has uploads, takeovers, wins and convictions, before and after
 // a restore that was redone and released. "network.backup" is of another network, with three gateways and five cheats under load.
-// Beside each is the snapshot that 0855db6f makes of each group once it has replayed it.
+// Beside each is the snapshot that its release makes of each group once it has replayed it.
 func TestTheLastReleasesLogsReplayToItsOwnSnapshots(t *testing.T) {
 	t.Parallel()
-	n := released(t, "0855db6f")
-	for _, name := range []string{"backup", "network.backup"} {
+	requireReplays(t, released(t, "0855db6f"), "backup", "network.backup")
+	requireReplays(t, released(t, "f416694f"), "early.backup", "restored.backup", "backup")
+}
+
+func requireReplays(t *testing.T, n *network, backups ...string) {
+	for _, name := range backups {
 		backup := must(os.ReadFile(n.path(name)))
 		var machines []raft.Machine
 		require.NoError(t, raft.ReplayBackup(backup, must(storage.DecodeBackup(backup)).Network, func(groups int) []raft.Machine {
