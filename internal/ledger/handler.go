@@ -76,6 +76,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceApproveEngineProcedure:      {proof.RoleAdmin, proof.RoleReferee},
 	api.LedgerServiceRetireEngineProcedure:       admin,
 	api.LedgerServiceRevokeProcedure:             admin,
+	api.LedgerServiceListRevokedProcedure:        {proof.RoleLedger, proof.RoleRecorder},
 	api.LedgerServiceGetNodeProcedure:            admin,
 	api.LedgerServiceListMembersProcedure:        admin,
 	api.LedgerServiceAddMemberProcedure:          admin,

@@ -91,6 +91,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"ApproveEngine":      {"admin referee", &pb.ApproveEngineRequest{}},
 		"RetireEngine":       {"admin", &pb.RetireEngineRequest{}},
 		"Revoke":             {"admin", &pb.Holder{}},
+		"ListRevoked":        {"ledger recorder", &pb.ListRevokedRequest{}},
 		"GetNode":            {"admin", &pb.GetNodeRequest{}},
 		"ListMembers":        {"admin", &pb.ListMembersRequest{}},
 		"AddMember":          {"admin", &pb.Member{Name: n.members[0].Name, Address: n.members[0].Address}},

@@ -27,6 +27,12 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	return change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
 }
 
+func (s *service) ListRevoked(ctx context.Context, _ *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	return current(ctx, s, func() (*pb.ListRevokedResponse, error) {
+		return &pb.ListRevokedResponse{Revoked: s.machine.AllRevoked()}, nil
+	})
+}
+
 // trust classifies a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
 func (s *service) trust(peer identity.Peer) transport.Trust {
 	switch {

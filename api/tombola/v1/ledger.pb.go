@@ -4406,6 +4406,86 @@ func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
+type ListRevokedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedRequest) Reset() {
+	*x = ListRevokedRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedRequest) ProtoMessage() {}
+
+func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
+func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+}
+
+type ListRevokedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revoked       []*Holder              `protobuf:"bytes,1,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedResponse) Reset() {
+	*x = ListRevokedResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedResponse) ProtoMessage() {}
+
+func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
+func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ListRevokedResponse) GetRevoked() []*Holder {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
 type GetNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4414,7 +4494,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4426,7 +4506,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4439,7 +4519,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 type GetNodeResponse struct {
@@ -4466,7 +4546,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4558,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4571,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4572,7 +4652,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4664,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4677,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 type RaiseVersionRequest struct {
@@ -4609,7 +4689,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4701,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4714,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -4656,7 +4736,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4668,7 +4748,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4681,7 +4761,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -4711,7 +4791,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4723,7 +4803,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4783,7 +4863,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4795,7 +4875,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4883,7 +4963,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4895,7 +4975,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5030,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5042,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5003,7 +5083,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5095,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5056,7 +5136,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5068,7 +5148,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5110,7 +5190,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5122,7 +5202,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5179,7 +5259,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5191,7 +5271,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5295,7 +5375,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5387,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5392,7 +5472,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5404,7 +5484,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +5532,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5464,7 +5544,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5587,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5519,7 +5599,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5567,7 +5647,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5659,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5620,7 +5700,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5632,7 +5712,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5673,7 +5753,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5685,7 +5765,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5810,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +5822,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +5835,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -5807,7 +5887,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5899,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[84]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +5912,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -5874,7 +5954,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5886,7 +5966,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5899,7 +5979,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6382,7 +6462,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\tR\x04time\"A\n" +
 	"\x19ReleaseWithdrawalsRequest\x12$\n" +
 	"\x0eonly_if_redone\x18\x01 \x01(\bR\fonlyIfRedone\"\x1c\n" +
-	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
+	"\x1aReleaseWithdrawalsResponse\"\x14\n" +
+	"\x12ListRevokedRequest\"C\n" +
+	"\x13ListRevokedResponse\x12,\n" +
+	"\arevoked\x18\x01 \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\x10\n" +
 	"\x0eGetNodeRequest\"\x99\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
@@ -6423,7 +6506,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"mismatched\x18\x06 \x01(\bR\n" +
 	"mismatched\x12\x17\n" +
-	"\amay_lag\x18\a \x01(\bR\x06mayLag2\x8f\x18\n" +
+	"\amay_lag\x18\a \x01(\bR\x06mayLag2\xdf\x18\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -6463,7 +6546,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x12E\n" +
 	"\rApproveEngine\x12 .tombola.v1.ApproveEngineRequest\x1a\x12.tombola.v1.Engine\x12C\n" +
 	"\fRetireEngine\x12\x1f.tombola.v1.RetireEngineRequest\x1a\x12.tombola.v1.Engine\x120\n" +
-	"\x06Revoke\x12\x12.tombola.v1.Holder\x1a\x12.tombola.v1.Holder\x12B\n" +
+	"\x06Revoke\x12\x12.tombola.v1.Holder\x1a\x12.tombola.v1.Holder\x12N\n" +
+	"\vListRevoked\x12\x1e.tombola.v1.ListRevokedRequest\x1a\x1f.tombola.v1.ListRevokedResponse\x12B\n" +
 	"\aGetNode\x12\x1a.tombola.v1.GetNodeRequest\x1a\x1b.tombola.v1.GetNodeResponse\x12B\n" +
 	"\vListMembers\x12\x1e.tombola.v1.ListMembersRequest\x1a\x13.tombola.v1.Members\x124\n" +
 	"\tAddMember\x12\x12.tombola.v1.Member\x1a\x13.tombola.v1.Members\x12D\n" +
@@ -6487,7 +6571,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6548,121 +6632,123 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*LastChange)(nil),                 // 56: tombola.v1.LastChange
 	(*ReleaseWithdrawalsRequest)(nil),  // 57: tombola.v1.ReleaseWithdrawalsRequest
 	(*ReleaseWithdrawalsResponse)(nil), // 58: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 59: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 60: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),         // 61: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),        // 62: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                   // 63: tombola.v1.Versions
-	(*Activity_Usage)(nil),             // 64: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 65: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 66: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 67: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 68: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 69: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 70: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 71: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 72: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 73: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 74: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 75: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 76: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 77: tombola.v1.Change.Lives
-	nil,                                // 78: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 79: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 80: tombola.v1.RedoResponse.Refusal
-	nil,                                // 81: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 82: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 83: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 84: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 85: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 86: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 87: tombola.v1.Account
-	(*Profile)(nil),                    // 88: tombola.v1.Profile
-	(*Channel)(nil),                    // 89: tombola.v1.Channel
-	(*Gateway)(nil),                    // 90: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 91: tombola.v1.Ingest
-	(*Operator)(nil),                   // 92: tombola.v1.Operator
-	(*Worker)(nil),                     // 93: tombola.v1.Worker
-	(*Engine)(nil),                     // 94: tombola.v1.Engine
-	(*Rules)(nil),                      // 95: tombola.v1.Rules
-	(*Conviction)(nil),                 // 96: tombola.v1.Conviction
-	(*Day)(nil),                        // 97: tombola.v1.Day
-	(*Draw)(nil),                       // 98: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 99: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 100: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 101: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 102: tombola.v1.Book
-	(*Fund)(nil),                       // 103: tombola.v1.Fund
-	(*Slice)(nil),                      // 104: tombola.v1.Slice
-	(*Tally)(nil),                      // 105: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 106: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 107: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 108: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 109: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 110: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 111: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 112: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 113: tombola.v1.JoinIngestResponse
+	(*ListRevokedRequest)(nil),         // 59: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),        // 60: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),             // 61: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 62: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),         // 63: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),        // 64: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                   // 65: tombola.v1.Versions
+	(*Activity_Usage)(nil),             // 66: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 67: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 68: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 69: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 70: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 71: tombola.v1.ReportRequest.WorkerTally
+	nil,                                // 72: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 73: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 74: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 75: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 76: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 77: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 78: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 79: tombola.v1.Change.Lives
+	nil,                                // 80: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 81: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 82: tombola.v1.RedoResponse.Refusal
+	nil,                                // 83: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 84: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 85: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 86: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 87: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 88: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 89: tombola.v1.Account
+	(*Profile)(nil),                    // 90: tombola.v1.Profile
+	(*Channel)(nil),                    // 91: tombola.v1.Channel
+	(*Gateway)(nil),                    // 92: tombola.v1.Gateway
+	(*Ingest)(nil),                     // 93: tombola.v1.Ingest
+	(*Operator)(nil),                   // 94: tombola.v1.Operator
+	(*Worker)(nil),                     // 95: tombola.v1.Worker
+	(*Engine)(nil),                     // 96: tombola.v1.Engine
+	(*Rules)(nil),                      // 97: tombola.v1.Rules
+	(*Conviction)(nil),                 // 98: tombola.v1.Conviction
+	(*Day)(nil),                        // 99: tombola.v1.Day
+	(*Draw)(nil),                       // 100: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 101: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 102: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 103: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 104: tombola.v1.Book
+	(*Fund)(nil),                       // 105: tombola.v1.Fund
+	(*Slice)(nil),                      // 106: tombola.v1.Slice
+	(*Tally)(nil),                      // 107: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 108: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 109: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 110: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 111: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 112: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 113: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 114: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 115: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	86,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	87,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	88,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	86,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	88,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	86,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	89,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	90,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	88,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	89,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	90,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	88,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	90,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	88,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	91,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	92,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	91,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	64,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	64,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	92,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	93,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	94,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	95,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	96,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	97,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	93,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	66,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	66,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	94,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	95,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	96,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	97,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	98,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	99,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	95,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	98,  // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	93,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	90,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	94,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	99,  // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	95,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	98,  // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	87,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	89,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	93,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	90,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	94,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	100, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	101, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	96,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	65,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	66,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	97,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	100, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	95,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	92,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	96,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	101, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	97,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	100, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	89,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	91,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	95,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	92,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	96,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	102, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	103, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	98,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	67,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	68,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	37,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
 	37,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
 	37,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	67,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	68,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	69,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	95,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	87,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	92,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	93,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	90,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	96,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	89,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	102, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	98,  // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	94,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	103, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	100, // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	70,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	91,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	69,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	70,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	71,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	97,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	89,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	94,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	95,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	92,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	98,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	91,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	104, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	100, // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	96,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	105, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	102, // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	72,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	93,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
 	46,  // 58: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 59: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 60: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -6670,139 +6756,142 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	14,  // 62: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 63: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 64: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	71,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	100, // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	73,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	102, // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	28,  // 67: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 68: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 69: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	72,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	73,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	74,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	93,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	75,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	96,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	77,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	67,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	76,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	79,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	74,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	75,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	76,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	95,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	77,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	98,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	79,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	69,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	78,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	81,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
 	52,  // 80: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
 	52,  // 81: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	80,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	82,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
 	53,  // 83: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	81,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	82,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	83,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	84,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
 	52,  // 86: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	83,  // 87: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	100, // 88: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	84,  // 89: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	85,  // 90: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 91: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	104, // 92: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	105, // 93: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	87,  // 94: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	89,  // 95: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	94,  // 96: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	102, // 97: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 98: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	96,  // 99: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	78,  // 100: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	105, // 101: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	53,  // 102: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	56,  // 103: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	46,  // 104: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 105: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 106: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 107: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 108: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 109: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 110: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 111: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	106, // 112: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	107, // 113: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	108, // 114: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 115: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 116: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 117: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 118: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 119: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 120: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 121: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 122: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 123: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 124: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 125: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 126: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 127: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 128: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	109, // 129: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 130: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 131: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 132: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 133: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 134: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	40,  // 135: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	42,  // 136: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	44,  // 137: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	45,  // 138: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	100, // 139: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	59,  // 140: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	48,  // 141: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	46,  // 142: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	49,  // 143: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	61,  // 144: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	62,  // 145: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	50,  // 146: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	57,  // 147: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	110, // 148: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	87,  // 149: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	87,  // 150: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	87,  // 151: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	87,  // 152: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	87,  // 153: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	87,  // 154: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 155: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	111, // 156: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	103, // 157: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	87,  // 158: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	89,  // 159: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	89,  // 160: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 161: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	92,  // 162: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	92,  // 163: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 164: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	92,  // 165: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	93,  // 166: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	93,  // 167: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 168: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	112, // 169: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	96,  // 170: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 171: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	96,  // 172: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 173: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	109, // 174: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 175: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 176: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 177: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	39,  // 178: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	41,  // 179: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	43,  // 180: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	94,  // 181: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	94,  // 182: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	100, // 183: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	60,  // 184: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	47,  // 185: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	47,  // 186: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	47,  // 187: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	63,  // 188: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	63,  // 189: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	51,  // 190: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	58,  // 191: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	113, // 192: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	149, // [149:193] is the sub-list for method output_type
-	105, // [105:149] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	102, // 87: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	85,  // 88: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	102, // 89: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	86,  // 90: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	87,  // 91: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 92: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	106, // 93: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	107, // 94: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	89,  // 95: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	91,  // 96: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	96,  // 97: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	104, // 98: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 99: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	98,  // 100: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	80,  // 101: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	107, // 102: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	53,  // 103: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	56,  // 104: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	46,  // 105: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 106: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 107: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 108: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 109: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 110: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 111: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 112: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	108, // 113: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	109, // 114: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	110, // 115: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 116: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 117: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 118: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 119: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 120: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 121: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 122: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 123: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 124: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 125: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 126: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 127: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 128: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 129: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	111, // 130: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 131: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 132: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 133: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 134: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 135: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	40,  // 136: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	42,  // 137: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	44,  // 138: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	45,  // 139: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	102, // 140: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	59,  // 141: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	61,  // 142: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	48,  // 143: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	46,  // 144: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	49,  // 145: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	63,  // 146: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	64,  // 147: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	50,  // 148: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	57,  // 149: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	112, // 150: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	89,  // 151: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	89,  // 152: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	89,  // 153: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	89,  // 154: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	89,  // 155: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	89,  // 156: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 157: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	113, // 158: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	105, // 159: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	89,  // 160: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	91,  // 161: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	91,  // 162: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 163: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	94,  // 164: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	94,  // 165: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 166: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	94,  // 167: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	95,  // 168: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	95,  // 169: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 170: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	114, // 171: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	98,  // 172: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 173: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	98,  // 174: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 175: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	111, // 176: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 177: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 178: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 179: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	39,  // 180: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	41,  // 181: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	43,  // 182: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	96,  // 183: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	96,  // 184: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	102, // 185: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	60,  // 186: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	62,  // 187: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	47,  // 188: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	47,  // 189: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	47,  // 190: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	65,  // 191: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	65,  // 192: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	51,  // 193: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	58,  // 194: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	115, // 195: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	151, // [151:196] is the sub-list for method output_type
+	106, // [106:151] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6842,7 +6931,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[72].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6853,7 +6942,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   86,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

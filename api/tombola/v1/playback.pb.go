@@ -107,7 +107,9 @@ type CreateSigningKeyRequest struct {
 	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// Only the ledger sets it.
-	BuiltIn       bool `protobuf:"varint,4,opt,name=built_in,json=builtIn,proto3" json:"built_in,omitempty"`
+	BuiltIn bool `protobuf:"varint,4,opt,name=built_in,json=builtIn,proto3" json:"built_in,omitempty"`
+	// An admin acts for a platform's customer, whose changes are paced as an owner's are.
+	AsTenant      bool `protobuf:"varint,5,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,11 +172,20 @@ func (x *CreateSigningKeyRequest) GetBuiltIn() bool {
 	return false
 }
 
+func (x *CreateSigningKeyRequest) GetAsTenant() bool {
+	if x != nil {
+		return x.AsTenant
+	}
+	return false
+}
+
 type RevokeSigningKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Id        string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// As in CreateSigningKeyRequest.
+	AsTenant      bool `protobuf:"varint,4,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +239,13 @@ func (x *RevokeSigningKeyRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *RevokeSigningKeyRequest) GetAsTenant() bool {
+	if x != nil {
+		return x.AsTenant
+	}
+	return false
 }
 
 type CreatePlaybackTokenRequest struct {
@@ -355,18 +373,20 @@ const file_tombola_v1_playback_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x03 \x01(\x03R\rcreatedUnixMs\x12\x19\n" +
 	"\bbuilt_in\x18\x04 \x01(\bR\abuiltIn\x12\x16\n" +
-	"\x06secret\x18\x05 \x01(\tR\x06secret\"\x81\x01\n" +
+	"\x06secret\x18\x05 \x01(\tR\x06secret\"\x9e\x01\n" +
 	"\x17CreateSigningKeyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x19\n" +
-	"\bbuilt_in\x18\x04 \x01(\bR\abuiltIn\"b\n" +
+	"\bbuilt_in\x18\x04 \x01(\bR\abuiltIn\x12\x1b\n" +
+	"\tas_tenant\x18\x05 \x01(\bR\basTenant\"\x7f\n" +
 	"\x17RevokeSigningKeyRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"n\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x1b\n" +
+	"\tas_tenant\x18\x04 \x01(\bR\basTenant\"n\n" +
 	"\x1aCreatePlaybackTokenRequest\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\trecording\x18\x02 \x01(\tR\trecording\x12\x18\n" +

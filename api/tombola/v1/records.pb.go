@@ -855,8 +855,10 @@ type Channel struct {
 	KeptUntil uint64 `protobuf:"varint,13,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
 	// Tells it from the other channels that have had its name. It is 0 for one from before version 6.
 	CreationId uint64 `protobuf:"fixed64,40,opt,name=creation_id,json=creationId,proto3" json:"creation_id,omitempty"`
-	// The version of a Sync at its last change, or 0 if its name has never been private.
+	// The version of a Sync at its last change, or 0 if its name has never been private, nor deleted or used again since version 7.
 	AccessVersion uint64 `protobuf:"varint,50,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
+	// Since version 7. It took the name of a deleted channel.
+	Recreated     bool `protobuf:"varint,51,opt,name=recreated,proto3" json:"recreated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (x *Channel) GetAccessVersion() uint64 {
 		return x.AccessVersion
 	}
 	return 0
+}
+
+func (x *Channel) GetRecreated() bool {
+	if x != nil {
+		return x.Recreated
+	}
+	return false
 }
 
 // Limits are what the admin last set of a channel. They outlast its deletion.
@@ -2505,7 +2514,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\x8d\x04\n" +
+	"\x0f_max_frame_rate\"\xab\x04\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2526,7 +2535,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"kept_until\x18\r \x01(\x04R\tkeptUntil\x12\x1f\n" +
 	"\vcreation_id\x18( \x01(\x06R\n" +
 	"creationId\x12%\n" +
-	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\"\xa5\x01\n" +
+	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\x12\x1c\n" +
+	"\trecreated\x183 \x01(\bR\trecreated\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +

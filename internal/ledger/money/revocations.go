@@ -49,6 +49,13 @@ func (s *state) allRevoked() []*pb.Holder {
 	})
 }
 
+// AllRevoked returns the holders whose keys are refused.
+func (m *Machine) AllRevoked() []*pb.Holder {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.allRevoked()
+}
+
 // Revoked reports whether the keys of this role and name are refused.
 func (m *Machine) Revoked(role proof.Role, name string) bool {
 	m.mu.RLock()

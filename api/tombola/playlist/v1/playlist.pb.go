@@ -389,8 +389,11 @@ type Access struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	Private bool                   `protobuf:"varint,2,opt,name=private" json:"private,omitempty"`
 	// It tells the channel from earlier ones of its name, whose positions are those before first_own.
-	CreationId    uint64 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId" json:"creation_id,omitempty"`
-	FirstOwn      uint64 `protobuf:"varint,4,opt,name=first_own,json=firstOwn" json:"first_own,omitempty"`
+	CreationId uint64 `protobuf:"fixed64,3,opt,name=creation_id,json=creationId" json:"creation_id,omitempty"`
+	FirstOwn   uint64 `protobuf:"varint,4,opt,name=first_own,json=firstOwn" json:"first_own,omitempty"`
+	// These are as in the money group's record, since version 7.
+	Deleted       bool `protobuf:"varint,5,opt,name=deleted" json:"deleted,omitempty"`
+	Recreated     bool `protobuf:"varint,6,opt,name=recreated" json:"recreated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +454,20 @@ func (x *Access) GetFirstOwn() uint64 {
 		return x.FirstOwn
 	}
 	return 0
+}
+
+func (x *Access) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Access) GetRecreated() bool {
+	if x != nil {
+		return x.Recreated
+	}
+	return false
 }
 
 // A Change is a playlist without the entries that its receiver already has.
@@ -822,13 +839,15 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\rdiscontinuity\x18\x03 \x01(\bR\rdiscontinuity\x126\n" +
 	"\alisting\x18\x04 \x01(\v2\x1c.tombola.playlist.v1.ListingR\alisting\x12\x14\n" +
 	"\x05until\x18\x05 \x01(\x04R\x05until\x12\x18\n" +
-	"\aprivate\x18\x1e \x01(\bR\aprivate\"z\n" +
+	"\aprivate\x18\x1e \x01(\bR\aprivate\"\xb2\x01\n" +
 	"\x06Access\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\aprivate\x18\x02 \x01(\bR\aprivate\x12\x1f\n" +
 	"\vcreation_id\x18\x03 \x01(\x06R\n" +
 	"creationId\x12\x1b\n" +
-	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\"\xf5\x03\n" +
+	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
+	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xf5\x03\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +

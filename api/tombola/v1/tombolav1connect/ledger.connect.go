@@ -126,6 +126,9 @@ const (
 	LedgerServiceRetireEngineProcedure = "/tombola.v1.LedgerService/RetireEngine"
 	// LedgerServiceRevokeProcedure is the fully-qualified name of the LedgerService's Revoke RPC.
 	LedgerServiceRevokeProcedure = "/tombola.v1.LedgerService/Revoke"
+	// LedgerServiceListRevokedProcedure is the fully-qualified name of the LedgerService's ListRevoked
+	// RPC.
+	LedgerServiceListRevokedProcedure = "/tombola.v1.LedgerService/ListRevoked"
 	// LedgerServiceGetNodeProcedure is the fully-qualified name of the LedgerService's GetNode RPC.
 	LedgerServiceGetNodeProcedure = "/tombola.v1.LedgerService/GetNode"
 	// LedgerServiceListMembersProcedure is the fully-qualified name of the LedgerService's ListMembers
@@ -233,6 +236,8 @@ type LedgerServiceClient interface {
 	RetireEngine(context.Context, *v1.RetireEngineRequest) (*v1.Engine, error)
 	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
 	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
+	// For ledger nodes and recorders, whose own copies may be behind. It has every revocation that returned before the call.
+	ListRevoked(context.Context, *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Admin.
@@ -474,6 +479,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Revoke")),
 			connect.WithClientOptions(opts...),
 		),
+		listRevoked: connect.NewClient[v1.ListRevokedRequest, v1.ListRevokedResponse](
+			httpClient,
+			baseURL+LedgerServiceListRevokedProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListRevoked")),
+			connect.WithClientOptions(opts...),
+		),
 		getNode: connect.NewClient[v1.GetNodeRequest, v1.GetNodeResponse](
 			httpClient,
 			baseURL+LedgerServiceGetNodeProcedure,
@@ -568,6 +579,7 @@ type ledgerServiceClient struct {
 	approveEngine      *connect.Client[v1.ApproveEngineRequest, v1.Engine]
 	retireEngine       *connect.Client[v1.RetireEngineRequest, v1.Engine]
 	revoke             *connect.Client[v1.Holder, v1.Holder]
+	listRevoked        *connect.Client[v1.ListRevokedRequest, v1.ListRevokedResponse]
 	getNode            *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	listMembers        *connect.Client[v1.ListMembersRequest, v1.Members]
 	addMember          *connect.Client[v1.Member, v1.Members]
@@ -894,6 +906,15 @@ func (c *ledgerServiceClient) Revoke(ctx context.Context, req *v1.Holder) (*v1.H
 	return nil, err
 }
 
+// ListRevoked calls tombola.v1.LedgerService.ListRevoked.
+func (c *ledgerServiceClient) ListRevoked(ctx context.Context, req *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error) {
+	response, err := c.listRevoked.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNode calls tombola.v1.LedgerService.GetNode.
 func (c *ledgerServiceClient) GetNode(ctx context.Context, req *v1.GetNodeRequest) (*v1.GetNodeResponse, error) {
 	response, err := c.getNode.CallUnary(ctx, connect.NewRequest(req))
@@ -1056,6 +1077,8 @@ type LedgerServiceHandler interface {
 	RetireEngine(context.Context, *v1.RetireEngineRequest) (*v1.Engine, error)
 	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
 	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
+	// For ledger nodes and recorders, whose own copies may be behind. It has every revocation that returned before the call.
+	ListRevoked(context.Context, *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Admin.
@@ -1293,6 +1316,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Revoke")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceListRevokedHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListRevokedProcedure,
+		svc.ListRevoked,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListRevoked")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetNodeHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetNodeProcedure,
 		svc.GetNode,
@@ -1419,6 +1448,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRetireEngineHandler.ServeHTTP(w, r)
 		case LedgerServiceRevokeProcedure:
 			ledgerServiceRevokeHandler.ServeHTTP(w, r)
+		case LedgerServiceListRevokedProcedure:
+			ledgerServiceListRevokedHandler.ServeHTTP(w, r)
 		case LedgerServiceGetNodeProcedure:
 			ledgerServiceGetNodeHandler.ServeHTTP(w, r)
 		case LedgerServiceListMembersProcedure:
@@ -1584,6 +1615,10 @@ func (UnimplementedLedgerServiceHandler) RetireEngine(context.Context, *v1.Retir
 
 func (UnimplementedLedgerServiceHandler) Revoke(context.Context, *v1.Holder) (*v1.Holder, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Revoke is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListRevoked(context.Context, *v1.ListRevokedRequest) (*v1.ListRevokedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListRevoked is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error) {
