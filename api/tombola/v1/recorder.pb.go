@@ -83,9 +83,9 @@ type Recorder struct {
 	PresentMs uint64 `protobuf:"varint,14,opt,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty"`
 	// The host:port at which gateways and admins reach it.
 	LinkAddress string `protobuf:"bytes,3,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
-	// Names its store, which must be that of all others.
+	// The id in its store's label, which must be the network's. A feed has none only while the network has no store.
 	StoreId string `protobuf:"bytes,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Its setting. A recorder that has started during the store's outage has no id yet, and is given that of one with the same setting.
+	// Its setting. A recorder that has started during the store's outage has no id yet, and is given the network's if the setting is known.
 	Store         string `protobuf:"bytes,12,opt,name=store,proto3" json:"store,omitempty"`
 	StoreIsFolder bool   `protobuf:"varint,5,opt,name=store_is_folder,json=storeIsFolder,proto3" json:"store_is_folder,omitempty"`
 	// Why its last use of the store, or of its own disk, failed. Empty if that did not.
@@ -98,7 +98,9 @@ type Recorder struct {
 	// The age of the oldest segment that it knows of and that is not stored.
 	BehindMs uint64 `protobuf:"varint,10,opt,name=behind_ms,json=behindMs,proto3" json:"behind_ms,omitempty"`
 	// The segments that it has recorded as lost in the last ten minutes or so.
-	LostLately    uint32 `protobuf:"varint,11,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
+	LostLately uint32 `protobuf:"varint,11,opt,name=lost_lately,json=lostLately,proto3" json:"lost_lately,omitempty"`
+	// The age of the oldest listing that it may have yet to hear of, or to fetch.
+	UnfetchedMs   uint64 `protobuf:"varint,15,opt,name=unfetched_ms,json=unfetchedMs,proto3" json:"unfetched_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +229,13 @@ func (x *Recorder) GetBehindMs() uint64 {
 func (x *Recorder) GetLostLately() uint32 {
 	if x != nil {
 		return x.LostLately
+	}
+	return 0
+}
+
+func (x *Recorder) GetUnfetchedMs() uint64 {
+	if x != nil {
+		return x.UnfetchedMs
 	}
 	return 0
 }
@@ -922,7 +931,7 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xb5\x03\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xd8\x03\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
@@ -940,7 +949,8 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\tbehind_ms\x18\n" +
 	" \x01(\x04R\bbehindMs\x12\x1f\n" +
 	"\vlost_lately\x18\v \x01(\rR\n" +
-	"lostLately\"I\n" +
+	"lostLately\x12!\n" +
+	"\funfetched_ms\x18\x0f \x01(\x04R\vunfetchedMs\"I\n" +
 	"\x06Cursor\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"`\n" +

@@ -24,6 +24,7 @@ const (
 	// Each rule names the version that it came with.
 	version5 = 5
 	version6 = 6
+	version7 = 7
 )
 
 // A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
@@ -71,6 +72,8 @@ type state struct {
 	engines map[string]*pb.Engine
 	// ingests holds records that never change in place.
 	ingests map[string]*pb.Ingest
+	// recordingStore is nil until a recorder has named one, and never changes in place.
+	recordingStore *moneyv1.RecordingStore
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -284,6 +287,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_ListIngest:
 		return nil, s.listIngest(c.ListIngest)
+	case *moneyv1.Command_NoteRecordingStore:
+		return nil, s.noteRecordingStore(c.NoteRecordingStore)
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:

@@ -45,6 +45,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
 		live.Ingests = m.allIngests()
 	}
+	live.RecordingStore = m.recordingStore
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
@@ -164,6 +165,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
+	s.recordingStore = snap.RecordingStore
 	for _, record := range snap.Ingests {
 		s.ingests[record.Name] = record
 	}

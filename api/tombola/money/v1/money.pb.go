@@ -71,6 +71,7 @@ type Command struct {
 	//	*Command_CreateSigningKey
 	//	*Command_RevokeSigningKey
 	//	*Command_ListIngest
+	//	*Command_NoteRecordingStore
 	//	*Command_RaiseVersion
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -455,6 +456,15 @@ func (x *Command) GetListIngest() *v1.Ingest {
 	return nil
 }
 
+func (x *Command) GetNoteRecordingStore() *RecordingStore {
+	if x != nil {
+		if x, ok := x.Change.(*Command_NoteRecordingStore); ok {
+			return x.NoteRecordingStore
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRaiseVersion() *v1.RaiseVersionRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_RaiseVersion); ok {
@@ -612,6 +622,11 @@ type Command_ListIngest struct {
 	ListIngest *v1.Ingest `protobuf:"bytes,110,opt,name=list_ingest,json=listIngest,proto3,oneof"`
 }
 
+type Command_NoteRecordingStore struct {
+	// Since version 7. It adds its locations, if its id is the network's or the first.
+	NoteRecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=note_recording_store,json=noteRecordingStore,proto3,oneof"`
+}
+
 type Command_RaiseVersion struct {
 	// It is the first command of the version that it names.
 	RaiseVersion *v1.RaiseVersionRequest `protobuf:"bytes,90,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
@@ -684,6 +699,8 @@ func (*Command_CreateSigningKey) isCommand_Change() {}
 func (*Command_RevokeSigningKey) isCommand_Change() {}
 
 func (*Command_ListIngest) isCommand_Change() {}
+
+func (*Command_NoteRecordingStore) isCommand_Change() {}
 
 func (*Command_RaiseVersion) isCommand_Change() {}
 
@@ -911,6 +928,61 @@ func (x *Restore) GetReplay() *Replay {
 	return nil
 }
 
+// A RecordingStore is the folder or bucket that has the network's recordings.
+type RecordingStore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From its label.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The settings by which recorders have reached it.
+	Locations     []string `protobuf:"bytes,2,rep,name=locations,proto3" json:"locations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingStore) Reset() {
+	*x = RecordingStore{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingStore) ProtoMessage() {}
+
+func (x *RecordingStore) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingStore.ProtoReflect.Descriptor instead.
+func (*RecordingStore) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecordingStore) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RecordingStore) GetLocations() []string {
+	if x != nil {
+		return x.Locations
+	}
+	return nil
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *v1.JoinWorkerRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -921,7 +993,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1005,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1018,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -977,7 +1049,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1061,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1074,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -1045,7 +1117,7 @@ type Lodging struct {
 
 func (x *Lodging) Reset() {
 	*x = Lodging{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1129,7 @@ func (x *Lodging) String() string {
 func (*Lodging) ProtoMessage() {}
 
 func (x *Lodging) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1142,7 @@ func (x *Lodging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
 func (*Lodging) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lodging) GetRequest() *v1.LodgeRequest {
@@ -1121,17 +1193,19 @@ type Snapshot struct {
 	// The newest version of a record that is forgotten.
 	ForgottenVersion uint64 `protobuf:"varint,32,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
 	// Since version 6.
-	Fund          *v1.Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
-	History       *History     `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
-	Recovery      *Recovery    `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Ingests       []*v1.Ingest `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fund     *v1.Fund     `protobuf:"bytes,60,opt,name=fund,proto3" json:"fund,omitempty"`
+	History  *History     `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
+	Recovery *Recovery    `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Ingests  []*v1.Ingest `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	// Since version 7.
+	RecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=recording_store,json=recordingStore,proto3" json:"recording_store,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1217,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1230,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1348,6 +1422,13 @@ func (x *Snapshot) GetIngests() []*v1.Ingest {
 	return nil
 }
 
+func (x *Snapshot) GetRecordingStore() *RecordingStore {
+	if x != nil {
+		return x.RecordingStore
+	}
+	return nil
+}
+
 // A Lineage says which changes of which change logs a ledger has.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1378,7 +1459,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1471,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1484,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lineage) GetPresent() *v1.Life {
@@ -1506,7 +1587,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1599,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1612,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -1581,7 +1662,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1674,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1687,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1731,7 +1812,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1824,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1837,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -1797,7 +1878,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1890,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1903,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1850,7 +1931,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1943,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1956,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1912,7 +1993,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2005,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2018,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2036,7 +2117,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2129,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2142,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2089,7 +2170,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2182,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2195,7 @@ func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
 func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
@@ -2144,7 +2225,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2237,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[20]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2250,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -2208,7 +2289,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2301,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2314,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -2268,7 +2349,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\x95\x13\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x15tombola/v1/fund.proto\x1a\x17tombola/v1/ingest.proto\x1a\x17tombola/v1/ledger.proto\x1a\x19tombola/v1/playback.proto\x1a\x18tombola/v1/records.proto\"\xeb\x13\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -2315,7 +2396,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x12create_signing_key\x18P \x01(\v2#.tombola.v1.CreateSigningKeyRequestH\x00R\x10createSigningKey\x12S\n" +
 	"\x12revoke_signing_key\x18Q \x01(\v2#.tombola.v1.RevokeSigningKeyRequestH\x00R\x10revokeSigningKey\x125\n" +
 	"\vlist_ingest\x18n \x01(\v2\x12.tombola.v1.IngestH\x00R\n" +
-	"listIngest\x12F\n" +
+	"listIngest\x12T\n" +
+	"\x14note_recording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreH\x00R\x12noteRecordingStore\x12F\n" +
 	"\rraise_version\x18Z \x01(\v2\x1f.tombola.v1.RaiseVersionRequestH\x00R\fraiseVersionB\b\n" +
 	"\x06change\":\n" +
 	"\x06Forget\x120\n" +
@@ -2332,7 +2414,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04seen\x18\x05 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
 	"\x05_seen\";\n" +
 	"\aRestore\x120\n" +
-	"\x06replay\x18\x01 \x01(\v2\x18.tombola.money.v1.ReplayR\x06replay\"S\n" +
+	"\x06replay\x18\x01 \x01(\v2\x18.tombola.money.v1.ReplayR\x06replay\">\n" +
+	"\x0eRecordingStore\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1c\n" +
+	"\tlocations\x18\x02 \x03(\tR\tlocations\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\"n\n" +
@@ -2343,7 +2428,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xa5\t\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf0\t\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2375,7 +2460,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x123\n" +
 	"\ahistory\x182 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x126\n" +
 	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\"\xac\x06\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12I\n" +
+	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2461,166 +2547,169 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
 	(*Forgetting)(nil),                   // 2: tombola.money.v1.Forgetting
 	(*Caller)(nil),                       // 3: tombola.money.v1.Caller
 	(*Restore)(nil),                      // 4: tombola.money.v1.Restore
-	(*Join)(nil),                         // 5: tombola.money.v1.Join
-	(*Claim)(nil),                        // 6: tombola.money.v1.Claim
-	(*Lodging)(nil),                      // 7: tombola.money.v1.Lodging
-	(*Snapshot)(nil),                     // 8: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 9: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 10: tombola.money.v1.Convict
-	(*Record)(nil),                       // 11: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 12: tombola.money.v1.OperatorState
-	(*Runs)(nil),                         // 13: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 14: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 15: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 16: tombola.money.v1.Requests
-	(*Lineage_Stamp)(nil),                // 17: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 18: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 19: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 20: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 21: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 22: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 23: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 24: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 25: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 26: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 27: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 28: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 29: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 30: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 31: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 32: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 33: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 34: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 35: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 36: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 37: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 38: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 39: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 40: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 41: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 42: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 43: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 44: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 45: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 46: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 47: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 48: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 49: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 50: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 51: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 52: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 53: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 54: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 55: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 56: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 57: tombola.v1.Fund
-	(*History)(nil),                      // 58: tombola.money.v1.History
-	(*Recovery)(nil),                     // 59: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 60: tombola.v1.Life
-	(*v1.Change)(nil),                    // 61: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 62: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 63: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 64: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 65: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 66: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 67: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 68: tombola.v1.Day
-	(*v1.Book)(nil),                      // 69: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 70: tombola.v1.LastChange
+	(*RecordingStore)(nil),               // 5: tombola.money.v1.RecordingStore
+	(*Join)(nil),                         // 6: tombola.money.v1.Join
+	(*Claim)(nil),                        // 7: tombola.money.v1.Claim
+	(*Lodging)(nil),                      // 8: tombola.money.v1.Lodging
+	(*Snapshot)(nil),                     // 9: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 10: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 11: tombola.money.v1.Convict
+	(*Record)(nil),                       // 12: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 13: tombola.money.v1.OperatorState
+	(*Runs)(nil),                         // 14: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 15: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 16: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 17: tombola.money.v1.Requests
+	(*Lineage_Stamp)(nil),                // 18: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 19: tombola.money.v1.Lineage.StampsEntry
+	nil,                                  // 20: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 21: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 22: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 23: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 24: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 25: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 26: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 27: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 28: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 29: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 30: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 31: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 32: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 33: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 34: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 35: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 36: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 37: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 38: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 39: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 40: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 41: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 42: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 43: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 44: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 45: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 46: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 47: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 48: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 49: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 50: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 51: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 52: tombola.v1.RaiseVersionRequest
+	(*Replay)(nil),                       // 53: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 54: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 55: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 56: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 57: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 58: tombola.v1.Fund
+	(*History)(nil),                      // 59: tombola.money.v1.History
+	(*Recovery)(nil),                     // 60: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 61: tombola.v1.Life
+	(*v1.Change)(nil),                    // 62: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 63: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 64: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 65: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 66: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 67: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 68: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 69: tombola.v1.Day
+	(*v1.Book)(nil),                      // 70: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 71: tombola.v1.LastChange
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	22, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	23, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	24, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	25, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	26, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	27, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	28, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	29, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	30, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	31, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	32, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	5,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	33, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	6,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	34, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	35, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	36, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	37, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	7,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	38, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	39, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	40, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	41, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	42, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	23, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	24, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	25, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	26, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	27, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	28, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	29, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	30, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	31, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	32, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	33, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	6,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	34, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	7,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	35, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	36, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	37, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	38, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	39, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	40, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	41, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	42, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	43, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	43, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	44, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	45, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	44, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	45, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	46, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	46, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	47, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	48, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	49, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	50, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
-	51, // 35: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
-	2,  // 36: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	52, // 37: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	53, // 38: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	54, // 39: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	55, // 40: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	22, // 41: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	11, // 42: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	12, // 43: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	13, // 44: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	14, // 45: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	15, // 46: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	34, // 47: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	16, // 48: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	23, // 49: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	56, // 50: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	10, // 51: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	16, // 52: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	9,  // 53: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 54: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	57, // 55: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	58, // 56: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	59, // 57: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	50, // 58: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	60, // 59: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	60, // 60: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	18, // 61: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	15, // 62: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	19, // 63: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	61, // 64: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	20, // 65: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	62, // 66: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	63, // 67: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	28, // 68: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	64, // 69: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	65, // 70: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	66, // 71: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	38, // 72: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	67, // 73: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	68, // 74: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	21, // 75: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	69, // 76: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	17, // 77: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	70, // 78: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	35, // 79: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	47, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	48, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	49, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	50, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	51, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
+	52, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	2,  // 37: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
+	53, // 38: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	54, // 39: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	55, // 40: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	56, // 41: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	23, // 42: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	12, // 43: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	13, // 44: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	14, // 45: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	15, // 46: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	16, // 47: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	35, // 48: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	17, // 49: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	24, // 50: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	57, // 51: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	11, // 52: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	17, // 53: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	10, // 54: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 55: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	58, // 56: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	59, // 57: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	60, // 58: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	51, // 59: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	5,  // 60: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	61, // 61: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	61, // 62: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	19, // 63: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	16, // 64: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	20, // 65: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	62, // 66: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	21, // 67: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	63, // 68: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	64, // 69: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	29, // 70: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	65, // 71: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	66, // 72: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	67, // 73: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	39, // 74: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	68, // 75: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	69, // 76: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	22, // 77: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	70, // 78: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	18, // 79: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	71, // 80: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	36, // 81: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2664,10 +2753,11 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_CreateSigningKey)(nil),
 		(*Command_RevokeSigningKey)(nil),
 		(*Command_ListIngest)(nil),
+		(*Command_NoteRecordingStore)(nil),
 		(*Command_RaiseVersion)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tombola_money_v1_money_proto_msgTypes[11].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[12].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -2675,7 +2765,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[15].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[16].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -2686,7 +2776,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -320,6 +320,8 @@ type Head struct {
 	AnnouncedGaps uint32 `protobuf:"varint,16,opt,name=announced_gaps,json=announcedGaps" json:"announced_gaps,omitempty"`
 	// The ledger's date when the pack was made. The other dates follow the broadcaster's clock.
 	WrittenUnixMs uint64 `protobuf:"varint,17,opt,name=written_unix_ms,json=writtenUnixMs" json:"written_unix_ms,omitempty"`
+	// A recording.Tracks. Earlier releases leave it 0, which means unknown.
+	Tracks        uint32 `protobuf:"varint,18,opt,name=tracks" json:"tracks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +475,13 @@ func (x *Head) GetWrittenUnixMs() uint64 {
 	return 0
 }
 
+func (x *Head) GetTracks() uint32 {
+	if x != nil {
+		return x.Tracks
+	}
+	return 0
+}
+
 var File_tombola_recording_v1_pack_proto protoreflect.FileDescriptor
 
 const file_tombola_recording_v1_pack_proto_rawDesc = "" +
@@ -499,7 +508,7 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\aPageRef\x12:\n" +
 	"\blocation\x18\x01 \x01(\v2\x1e.tombola.recording.v1.LocationR\blocation\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\x12(\n" +
-	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xe3\x04\n" +
+	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xfb\x04\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.tombola.recording.v1.PageRefR\x05pages\x12\x18\n" +
@@ -521,7 +530,8 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\vlast_listed\x18\x0f \x01(\x04R\n" +
 	"lastListed\x12%\n" +
 	"\x0eannounced_gaps\x18\x10 \x01(\rR\rannouncedGaps\x12&\n" +
-	"\x0fwritten_unix_ms\x18\x11 \x01(\x04R\rwrittenUnixMsBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x0fwritten_unix_ms\x18\x11 \x01(\x04R\rwrittenUnixMs\x12\x16\n" +
+	"\x06tracks\x18\x12 \x01(\rR\x06tracksBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_tombola_recording_v1_pack_proto_rawDescOnce sync.Once
