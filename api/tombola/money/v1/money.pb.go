@@ -812,7 +812,9 @@ type Caller struct {
 	// It acts for a platform's customer.
 	Tenant bool `protobuf:"varint,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Since version 5. If it is set, a change of settings is made only while its record has this version.
-	Seen          *uint64 `protobuf:"varint,5,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	Seen *uint64 `protobuf:"varint,5,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
+	// Since version 7. Its role and name, if it has a role and is no gateway.
+	Holder        *v1.Holder `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (x *Caller) GetSeen() uint64 {
 		return *x.Seen
 	}
 	return 0
+}
+
+func (x *Caller) GetHolder() *v1.Holder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
 }
 
 // Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
@@ -2405,13 +2414,14 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
 	"Forgetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05below\x18\x02 \x01(\rR\x05below\"\x84\x01\n" +
+	"\x05below\x18\x02 \x01(\rR\x05below\"\xb0\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\bR\x06tenant\x12\x17\n" +
-	"\x04seen\x18\x05 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
+	"\x04seen\x18\x05 \x01(\x04H\x00R\x04seen\x88\x01\x01\x12*\n" +
+	"\x06holder\x18\x06 \x01(\v2\x12.tombola.v1.HolderR\x06holderB\a\n" +
 	"\x05_seen\";\n" +
 	"\aRestore\x120\n" +
 	"\x06replay\x18\x01 \x01(\v2\x18.tombola.money.v1.ReplayR\x06replay\">\n" +
@@ -2661,55 +2671,56 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
 	52, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
 	2,  // 37: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	53, // 38: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	54, // 39: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	55, // 40: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	56, // 41: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	23, // 42: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	12, // 43: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	13, // 44: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	14, // 45: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	15, // 46: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	16, // 47: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	35, // 48: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	17, // 49: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	24, // 50: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	57, // 51: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	11, // 52: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	17, // 53: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	10, // 54: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	2,  // 55: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	58, // 56: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	59, // 57: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	60, // 58: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	51, // 59: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	5,  // 60: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	61, // 61: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	61, // 62: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	19, // 63: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	16, // 64: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	20, // 65: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	62, // 66: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	21, // 67: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	63, // 68: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	64, // 69: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	29, // 70: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	65, // 71: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	66, // 72: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	67, // 73: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	39, // 74: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	68, // 75: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	69, // 76: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	22, // 77: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	70, // 78: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	18, // 79: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	71, // 80: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	36, // 81: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	39, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	53, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	54, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	55, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	56, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	23, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	12, // 44: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	13, // 45: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	14, // 46: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	15, // 47: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	16, // 48: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	35, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	17, // 50: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	24, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	57, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	11, // 53: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	17, // 54: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	10, // 55: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	2,  // 56: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
+	58, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	59, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	60, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	51, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	5,  // 61: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	61, // 62: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	61, // 63: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	19, // 64: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	16, // 65: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	20, // 66: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	62, // 67: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	21, // 68: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	63, // 69: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	64, // 70: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	29, // 71: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	65, // 72: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	66, // 73: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	67, // 74: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	39, // 75: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	68, // 76: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	69, // 77: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	22, // 78: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	70, // 79: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	18, // 80: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	71, // 81: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	36, // 82: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
