@@ -9,6 +9,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // Each record has one case that only its allowance forgives.
@@ -118,5 +119,28 @@ func TestEveryForgivenCaseIsCountedUnderItsAllowance(t *testing.T) {
 func TestACleanRecordNeedsNoAllowance(t *testing.T) {
 	for _, tally := range newWorld(t).audit(t).Rules {
 		assert.Zero(t, tally.Broken+tally.Excused, tally.Rule)
+	}
+}
+
+// banEarly has the worker "other" caught at a time, for another segment.
+func (w *world) banEarly(t *testing.T, caught record.Time) {
+	t.Helper()
+	w.send(t, 1, 1)
+	task, wrong := w.work(other, 0, proof.Hash{9})
+	task.Position, wrong.Quality, wrong.At = 1, record.Wrong, ms
+	add(w, &record.Finding{Referee: referee, Cheat: w.run.Workers[other].Key, At: caught})
+	add(w, &record.Ban{Worker: other, After: caught, By: caught + 100*ms})
+}
+
+// A worker can get a job just after it was caught, and lose it at once. Its replacement then begins as early as a check would.
+func TestAJobThatABanTakesAwayBeforeItsReplacementWasNoCheck(t *testing.T) {
+	for caught, interrupted := range map[record.Time]int{2 * ms: 0, 11 * ms: 1} {
+		w := newWorld(t)
+		w.abandon(other, 5*ms, 12*ms)
+		w.banEarly(t, caught)
+		result := w.audit(t)
+		assert.Empty(t, result.Violations)
+		assert.EqualValues(t, interrupted, result.Allowances[allowances[checkMayBeRerun].name].Cases, "caught at %s", at(caught))
+		assert.EqualValues(t, interrupted, result.Rules[checkAwaited].Checked, "it must not thin out the share of the others")
 	}
 }

@@ -116,6 +116,11 @@ func TestACancelExplainsOnlyAResultThatMayHaveFollowedItsListing(t *testing.T) {
 			task := w.abandon(other, 11*ms, 420*ms)
 			return func() { task.At = 300 * ms }
 		}},
+		{"a caught worker's check is cancelled after the result", []rule{checkAwaited}, func(w *world) mend {
+			task := w.abandon(other, 5*ms, 420*ms)
+			w.banEarly(t, 2*ms)
+			return func() { w.cancel(task, 9*ms) }
+		}},
 		{"a check is cancelled, unless that was before the result", []rule{checkAwaited}, func(w *world) mend {
 			task := w.abandon(other, 5*ms, 420*ms)
 			return func() { w.cancel(task, 9*ms) }
