@@ -39,6 +39,7 @@ type Fund struct {
 	Advanced      uint64      `protobuf:"varint,9,opt,name=advanced,proto3" json:"advanced,omitempty"`
 	PledgesSold   uint64      `protobuf:"varint,11,opt,name=pledges_sold,json=pledgesSold,proto3" json:"pledges_sold,omitempty"`
 	PledgesWon    uint64      `protobuf:"varint,12,opt,name=pledges_won,json=pledgesWon,proto3" json:"pledges_won,omitempty"`
+	Arrears       uint64      `protobuf:"varint,13,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	Limits        *FundLimits `protobuf:"bytes,10,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -151,6 +152,13 @@ func (x *Fund) GetPledgesWon() uint64 {
 	return 0
 }
 
+func (x *Fund) GetArrears() uint64 {
+	if x != nil {
+		return x.Arrears
+	}
+	return 0
+}
+
 func (x *Fund) GetLimits() *FundLimits {
 	if x != nil {
 		return x.Limits
@@ -167,7 +175,7 @@ type FundLimits struct {
 	// An account's refunds may add up to the allowance, plus this share of what it has been charged.
 	SharePercent *uint32 `protobuf:"varint,2,opt,name=share_percent,json=sharePercent,proto3,oneof" json:"share_percent,omitempty"`
 	Allowance    *uint64 `protobuf:"varint,3,opt,name=allowance,proto3,oneof" json:"allowance,omitempty"`
-	// The most that a dry account may be advanced with no pledge, to pay for results that were handed in late.
+	// Only before version 7: the most that a dry account may be advanced with no pledge.
 	MaxAdvance    *uint64 `protobuf:"varint,4,opt,name=max_advance,json=maxAdvance,proto3,oneof" json:"max_advance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -270,7 +278,7 @@ func (*GetFundRequest) Descriptor() ([]byte, []int) {
 type GetFundResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Fund  *Fund                  `protobuf:"bytes,1,opt,name=fund,proto3" json:"fund,omitempty"`
-	// Those that are owed anything or have an advance, at most 1,000, the most owed first.
+	// Those that are owed anything, or have an advance or arrears, at most 1,000, the most owed first.
 	Accounts      []*Account `protobuf:"bytes,2,rep,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -471,7 +479,7 @@ var File_tombola_v1_fund_proto protoreflect.FileDescriptor
 const file_tombola_v1_fund_proto_rawDesc = "" +
 	"\n" +
 	"\x15tombola/v1/fund.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xe6\x02\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"\x80\x03\n" +
 	"\x04Fund\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x04R\abalance\x12\x16\n" +
 	"\x06funded\x18\x02 \x01(\x04R\x06funded\x12\x1c\n" +
@@ -486,7 +494,8 @@ const file_tombola_v1_fund_proto_rawDesc = "" +
 	"\badvanced\x18\t \x01(\x04R\badvanced\x12!\n" +
 	"\fpledges_sold\x18\v \x01(\x04R\vpledgesSold\x12\x1f\n" +
 	"\vpledges_won\x18\f \x01(\x04R\n" +
-	"pledgesWon\x12.\n" +
+	"pledgesWon\x12\x18\n" +
+	"\aarrears\x18\r \x01(\x04R\aarrears\x12.\n" +
 	"\x06limits\x18\n" +
 	" \x01(\v2\x16.tombola.v1.FundLimitsR\x06limits\"\xdc\x01\n" +
 	"\n" +

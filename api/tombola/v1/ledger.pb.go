@@ -4852,11 +4852,13 @@ type BuyBooksRequest_Order struct {
 	Most  uint64 `protobuf:"varint,5,opt,name=most,proto3" json:"most,omitempty"`
 	// The round of the draw. It must lie ahead, by at most book_rounds.
 	Draw uint64 `protobuf:"varint,6,opt,name=draw,proto3" json:"draw,omitempty"`
-	// If set, the book is for a result that this worker handed in late, and the ledger was out of reach when its tickets were to be pledged.
-	// The fund may then advance with no pledge.
+	// Only before version 7: the fund may advance the price of this worker's late result with no pledge.
 	LateWorker []byte `protobuf:"bytes,7,opt,name=late_worker,json=lateWorker,proto3" json:"late_worker,omitempty"`
 	// Slices of this run's undrawn books for the account, which are void or about to be. The fund takes them for what the account lacks of least.
-	Pledges       []*Stub `protobuf:"bytes,8,rep,name=pledges,proto3" json:"pledges,omitempty"`
+	Pledges []*Stub `protobuf:"bytes,8,rep,name=pledges,proto3" json:"pledges,omitempty"`
+	// If set, this worker has earned all of least, which has this charge. If the account cannot pay, that becomes its arrears. Ignored before version 7.
+	EarnedBy      []byte      `protobuf:"bytes,9,opt,name=earned_by,json=earnedBy,proto3" json:"earned_by,omitempty"`
+	Charge        Book_Charge `protobuf:"varint,10,opt,name=charge,proto3,enum=tombola.v1.Book_Charge" json:"charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4947,6 +4949,20 @@ func (x *BuyBooksRequest_Order) GetPledges() []*Stub {
 	return nil
 }
 
+func (x *BuyBooksRequest_Order) GetEarnedBy() []byte {
+	if x != nil {
+		return x.EarnedBy
+	}
+	return nil
+}
+
+func (x *BuyBooksRequest_Order) GetCharge() Book_Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return Book_CHARGE_UNSPECIFIED
+}
+
 type BuyBooksResponse_Sale struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Book statement; empty if the order was refused.
@@ -4956,7 +4972,9 @@ type BuyBooksResponse_Sale struct {
 	// Any other cause of refusal.
 	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The prize is the reserve's, so the book may pay only for checks and hedges.
-	FromReserve   bool `protobuf:"varint,4,opt,name=from_reserve,json=fromReserve,proto3" json:"from_reserve,omitempty"`
+	FromReserve bool `protobuf:"varint,4,opt,name=from_reserve,json=fromReserve,proto3" json:"from_reserve,omitempty"`
+	// There is no book, and the ledger itself will pay the order's worker.
+	InArrears     bool `protobuf:"varint,5,opt,name=in_arrears,json=inArrears,proto3" json:"in_arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5015,6 +5033,13 @@ func (x *BuyBooksResponse_Sale) GetRefusal() string {
 func (x *BuyBooksResponse_Sale) GetFromReserve() bool {
 	if x != nil {
 		return x.FromReserve
+	}
+	return false
+}
+
+func (x *BuyBooksResponse_Sale) GetInArrears() bool {
+	if x != nil {
+		return x.InArrears
 	}
 	return false
 }
@@ -6249,10 +6274,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12*\n" +
 	"\x11channels_left_out\x18\r \x01(\bR\x0fchannelsLeftOut\x123\n" +
 	"\bdisputes\x18\x1e \x01(\v2\x17.tombola.v1.DisputeNewsR\bdisputes\x128\n" +
-	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\xb3\x02\n" +
+	"\vconvictions\x18\x1f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\"\x81\x03\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
-	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xd2\x01\n" +
+	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\xa0\x02\n" +
 	"\x05Order\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
@@ -6262,14 +6287,19 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04draw\x18\x06 \x01(\x04R\x04draw\x12\x1f\n" +
 	"\vlate_worker\x18\a \x01(\fR\n" +
 	"lateWorker\x12*\n" +
-	"\apledges\x18\b \x03(\v2\x10.tombola.v1.StubR\apledges\"\xbf\x01\n" +
+	"\apledges\x18\b \x03(\v2\x10.tombola.v1.StubR\apledges\x12\x1b\n" +
+	"\tearned_by\x18\t \x01(\fR\bearnedBy\x12/\n" +
+	"\x06charge\x18\n" +
+	" \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\"\xdf\x01\n" +
 	"\x10BuyBooksResponse\x127\n" +
-	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1ar\n" +
+	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1a\x91\x01\n" +
 	"\x04Sale\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x19\n" +
 	"\bno_funds\x18\x02 \x01(\bR\anoFunds\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\x12!\n" +
-	"\ffrom_reserve\x18\x04 \x01(\bR\vfromReserve\"^\n" +
+	"\ffrom_reserve\x18\x04 \x01(\bR\vfromReserve\x12\x1d\n" +
+	"\n" +
+	"in_arrears\x18\x05 \x01(\bR\tinArrears\"^\n" +
 	"\x04Stub\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
@@ -6679,16 +6709,17 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*DisputeNews)(nil),                // 103: tombola.v1.DisputeNews
 	(*Book)(nil),                       // 104: tombola.v1.Book
 	(*Fund)(nil),                       // 105: tombola.v1.Fund
-	(*Slice)(nil),                      // 106: tombola.v1.Slice
-	(*Tally)(nil),                      // 107: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 108: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 109: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 110: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 111: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 112: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 113: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 114: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 115: tombola.v1.JoinIngestResponse
+	(Book_Charge)(0),                   // 106: tombola.v1.Book.Charge
+	(*Slice)(nil),                      // 107: tombola.v1.Slice
+	(*Tally)(nil),                      // 108: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 109: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 110: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 111: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 112: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 113: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 114: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 115: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 116: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	88,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
@@ -6784,114 +6815,115 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	86,  // 90: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
 	87,  // 91: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
 	37,  // 92: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	106, // 93: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	107, // 94: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	89,  // 95: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	91,  // 96: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	96,  // 97: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	104, // 98: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 99: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	98,  // 100: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	80,  // 101: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	107, // 102: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	53,  // 103: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	56,  // 104: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	46,  // 105: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 106: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 107: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 108: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 109: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 110: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 111: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 112: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	108, // 113: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	109, // 114: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	110, // 115: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 116: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 117: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 118: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 119: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 120: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 121: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 122: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 123: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 124: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 125: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 126: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 127: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 128: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 129: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	111, // 130: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 131: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 132: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 133: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 134: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 135: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	40,  // 136: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	42,  // 137: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	44,  // 138: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	45,  // 139: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	102, // 140: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	59,  // 141: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	61,  // 142: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	48,  // 143: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	46,  // 144: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	49,  // 145: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	63,  // 146: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	64,  // 147: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	50,  // 148: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	57,  // 149: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	112, // 150: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	89,  // 151: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	89,  // 152: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	89,  // 153: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	89,  // 154: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	89,  // 155: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	89,  // 156: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 157: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	113, // 158: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	105, // 159: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	89,  // 160: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	91,  // 161: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	91,  // 162: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 163: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	94,  // 164: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	94,  // 165: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 166: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	94,  // 167: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	95,  // 168: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	95,  // 169: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 170: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	114, // 171: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	98,  // 172: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 173: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	98,  // 174: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 175: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	111, // 176: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 177: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 178: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 179: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	39,  // 180: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	41,  // 181: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	43,  // 182: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	96,  // 183: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	96,  // 184: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	102, // 185: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	60,  // 186: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	62,  // 187: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	47,  // 188: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	47,  // 189: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	47,  // 190: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	65,  // 191: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	65,  // 192: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	51,  // 193: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	58,  // 194: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	115, // 195: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	151, // [151:196] is the sub-list for method output_type
-	106, // [106:151] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	106, // 93: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	107, // 94: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	108, // 95: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	89,  // 96: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	91,  // 97: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	96,  // 98: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	104, // 99: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 100: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	98,  // 101: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	80,  // 102: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	108, // 103: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	53,  // 104: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	56,  // 105: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	46,  // 106: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 107: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 108: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 109: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 110: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 111: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 112: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 113: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	109, // 114: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	110, // 115: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	111, // 116: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 117: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 118: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 119: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 120: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 121: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 122: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 123: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 124: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 125: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 126: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 127: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 128: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 129: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 130: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	112, // 131: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 132: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 133: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 134: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 135: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 136: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	40,  // 137: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	42,  // 138: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	44,  // 139: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	45,  // 140: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	102, // 141: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	59,  // 142: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	61,  // 143: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	48,  // 144: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	46,  // 145: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	49,  // 146: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	63,  // 147: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	64,  // 148: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	50,  // 149: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	57,  // 150: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	113, // 151: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	89,  // 152: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	89,  // 153: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	89,  // 154: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	89,  // 155: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	89,  // 156: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	89,  // 157: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 158: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	114, // 159: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	105, // 160: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	89,  // 161: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	91,  // 162: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	91,  // 163: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 164: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	94,  // 165: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	94,  // 166: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 167: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	94,  // 168: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	95,  // 169: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	95,  // 170: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 171: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	115, // 172: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	98,  // 173: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 174: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	98,  // 175: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 176: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	112, // 177: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 178: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 179: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 180: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	39,  // 181: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	41,  // 182: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	43,  // 183: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	96,  // 184: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	96,  // 185: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	102, // 186: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	60,  // 187: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	62,  // 188: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	47,  // 189: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	47,  // 190: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	47,  // 191: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	65,  // 192: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	65,  // 193: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	51,  // 194: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	58,  // 195: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	116, // 196: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	152, // [152:197] is the sub-list for method output_type
+	107, // [107:152] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -432,6 +432,8 @@ type Account struct {
 	// What the fund has paid for its pledged slices, and the prizes that those have won for the fund.
 	PledgesSold uint64 `protobuf:"varint,68,opt,name=pledges_sold,json=pledgesSold,proto3" json:"pledges_sold,omitempty"`
 	PledgesWon  uint64 `protobuf:"varint,69,opt,name=pledges_won,json=pledgesWon,proto3" json:"pledges_won,omitempty"`
+	// What workers have earned by late results while it was dry, and no advance covered. It is paid first from the next money that it has.
+	Arrears uint64 `protobuf:"varint,90,opt,name=arrears,proto3" json:"arrears,omitempty"`
 	// The oldest first.
 	FormerOwners []*FormerOwner `protobuf:"bytes,70,rep,name=former_owners,json=formerOwners,proto3" json:"former_owners,omitempty"`
 	// Those that are not revoked, oldest first.
@@ -664,6 +666,13 @@ func (x *Account) GetPledgesSold() uint64 {
 func (x *Account) GetPledgesWon() uint64 {
 	if x != nil {
 		return x.PledgesWon
+	}
+	return 0
+}
+
+func (x *Account) GetArrears() uint64 {
+	if x != nil {
+		return x.Arrears
 	}
 	return 0
 }
@@ -2466,7 +2475,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xb4\a\n" +
+	"holdRounds\"\xce\a\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2499,7 +2508,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\badvanced\x18C \x01(\x04R\badvanced\x12!\n" +
 	"\fpledges_sold\x18D \x01(\x04R\vpledgesSold\x12\x1f\n" +
 	"\vpledges_won\x18E \x01(\x04R\n" +
-	"pledgesWon\x12<\n" +
+	"pledgesWon\x12\x18\n" +
+	"\aarrears\x18Z \x01(\x04R\aarrears\x12<\n" +
 	"\rformer_owners\x18F \x03(\v2\x17.tombola.v1.FormerOwnerR\fformerOwners\x129\n" +
 	"\fsigning_keys\x18P \x03(\v2\x16.tombola.v1.SigningKeyR\vsigningKeys\x12-\n" +
 	"\x12revocation_version\x18Q \x01(\x04R\x11revocationVersion\"\x82\x01\n" +

@@ -1206,6 +1206,8 @@ type Snapshot struct {
 	History  *History     `protobuf:"bytes,50,opt,name=history,proto3" json:"history,omitempty"`
 	Recovery *Recovery    `protobuf:"bytes,51,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Ingests  []*v1.Ingest `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	// Since version 7. Each account's oldest come first.
+	Arrears []*UnpaidOrder `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	// Since version 7.
 	RecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=recording_store,json=recordingStore,proto3" json:"recording_store,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1427,6 +1429,13 @@ func (x *Snapshot) GetRecovery() *Recovery {
 func (x *Snapshot) GetIngests() []*v1.Ingest {
 	if x != nil {
 		return x.Ingests
+	}
+	return nil
+}
+
+func (x *Snapshot) GetArrears() []*UnpaidOrder {
+	if x != nil {
+		return x.Arrears
 	}
 	return nil
 }
@@ -1877,6 +1886,59 @@ func (x *OperatorState) GetUnloggedDays() []uint32 {
 	return nil
 }
 
+// An UnpaidOrder is for a late result that its account could not pay for.
+type UnpaidOrder struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Run           []byte                    `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Order         *v1.BuyBooksRequest_Order `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnpaidOrder) Reset() {
+	*x = UnpaidOrder{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpaidOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpaidOrder) ProtoMessage() {}
+
+func (x *UnpaidOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpaidOrder.ProtoReflect.Descriptor instead.
+func (*UnpaidOrder) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *UnpaidOrder) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *UnpaidOrder) GetOrder() *v1.BuyBooksRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 type Runs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1887,7 +1949,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1961,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1974,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1940,7 +2002,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2014,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2027,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -2002,7 +2064,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2076,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2089,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{16}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -2126,7 +2188,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2200,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2213,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{17}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -2179,7 +2241,7 @@ type Lineage_Stamp struct {
 
 func (x *Lineage_Stamp) Reset() {
 	*x = Lineage_Stamp{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2253,7 @@ func (x *Lineage_Stamp) String() string {
 func (*Lineage_Stamp) ProtoMessage() {}
 
 func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,14 +2289,16 @@ type Convict_Refund struct {
 	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Amount  uint64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// Since version 6: the prizes of which amount is a share.
-	Paid          uint64 `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	Paid uint64 `protobuf:"varint,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	// Since version 7, on a share of the fund's: the account that paid those prizes first.
+	PaidBy        string `protobuf:"bytes,4,opt,name=paid_by,json=paidBy,proto3" json:"paid_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2310,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[21]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,6 +2347,13 @@ func (x *Convict_Refund) GetPaid() uint64 {
 	return 0
 }
 
+func (x *Convict_Refund) GetPaidBy() string {
+	if x != nil {
+		return x.PaidBy
+	}
+	return ""
+}
+
 type Runs_Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start *v1.StartRunRequest    `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -2291,14 +2362,16 @@ type Runs_Run struct {
 	// The round in which it last started or reported.
 	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// From its newest report: the first draw for which it may have more voids, or 0.
-	Unsettled     uint64 `protobuf:"varint,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled uint64 `protobuf:"varint,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	// Since version 7: the answer to its newest report, for a repeat of that.
+	Answer        *v1.ReportResponse `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2383,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[22]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2396,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -2352,6 +2425,13 @@ func (x *Runs_Run) GetUnsettled() uint64 {
 		return x.Unsettled
 	}
 	return 0
+}
+
+func (x *Runs_Run) GetAnswer() *v1.ReportResponse {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
 var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
@@ -2438,7 +2518,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf0\t\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xaa\n" +
+	"\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2470,7 +2551,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x123\n" +
 	"\ahistory\x182 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x126\n" +
 	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12I\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x128\n" +
+	"\aarrears\x18\xbe\x01 \x03(\v2\x1d.tombola.money.v1.UnpaidOrderR\aarrears\x12I\n" +
 	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
@@ -2496,16 +2578,17 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x1f.tombola.money.v1.Lineage.StampR\x05value:\x028\x01\x1aV\n" +
 	"\x10LastChangesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.tombola.v1.LastChangeR\x05value:\x028\x01\"\x9b\x02\n" +
 	"\aConvict\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
 	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
 	"\bstanding\x18\x03 \x01(\x0e2\x1b.tombola.v1.Worker.StandingR\bstanding\x12\x1a\n" +
-	"\bevidence\x18\x04 \x03(\fR\bevidence\x1aN\n" +
+	"\bevidence\x18\x04 \x03(\fR\bevidence\x1ag\n" +
 	"\x06Refund\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04paid\x18\x03 \x01(\x04R\x04paid\"\xcb\x02\n" +
+	"\x04paid\x18\x03 \x01(\x04R\x04paid\x12\x17\n" +
+	"\apaid_by\x18\x04 \x01(\tR\x06paidBy\"\xcb\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -2519,15 +2602,19 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
 	"\x0fsuspected_until\x18\x02 \x01(\x04R\x0esuspectedUntil\x12#\n" +
 	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\x12#\n" +
-	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"\xdb\x01\n" +
+	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"X\n" +
+	"\vUnpaidOrder\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\x8f\x02\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\x88\x01\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xbc\x01\n" +
 	"\x03Run\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tombola.v1.StartRunRequestR\x05start\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x1c\n" +
-	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\"H\n" +
+	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\x122\n" +
+	"\x06answer\x18\x05 \x01(\v2\x1a.tombola.v1.ReportResponseR\x06answer\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xc9\x01\n" +
@@ -2557,7 +2644,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
@@ -2573,154 +2660,160 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Convict)(nil),                      // 11: tombola.money.v1.Convict
 	(*Record)(nil),                       // 12: tombola.money.v1.Record
 	(*OperatorState)(nil),                // 13: tombola.money.v1.OperatorState
-	(*Runs)(nil),                         // 14: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 15: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 16: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 17: tombola.money.v1.Requests
-	(*Lineage_Stamp)(nil),                // 18: tombola.money.v1.Lineage.Stamp
-	nil,                                  // 19: tombola.money.v1.Lineage.StampsEntry
-	nil,                                  // 20: tombola.money.v1.Lineage.LastChangesEntry
-	(*Convict_Refund)(nil),               // 21: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 22: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 23: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 24: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 25: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 26: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 27: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 28: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 29: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 30: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 31: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 32: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 33: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 34: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 35: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 36: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 37: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 38: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 39: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 40: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 41: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 42: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 43: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 44: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 45: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 46: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 47: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 48: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 49: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 50: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 51: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 52: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 53: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 54: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 55: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 56: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 57: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 58: tombola.v1.Fund
-	(*History)(nil),                      // 59: tombola.money.v1.History
-	(*Recovery)(nil),                     // 60: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 61: tombola.v1.Life
-	(*v1.Change)(nil),                    // 62: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 63: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 64: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 65: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 66: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 67: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 68: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 69: tombola.v1.Day
-	(*v1.Book)(nil),                      // 70: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 71: tombola.v1.LastChange
+	(*UnpaidOrder)(nil),                  // 14: tombola.money.v1.UnpaidOrder
+	(*Runs)(nil),                         // 15: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 16: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 17: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 18: tombola.money.v1.Requests
+	(*Lineage_Stamp)(nil),                // 19: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 20: tombola.money.v1.Lineage.StampsEntry
+	nil,                                  // 21: tombola.money.v1.Lineage.LastChangesEntry
+	(*Convict_Refund)(nil),               // 22: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 23: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 24: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 25: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 26: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 27: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 28: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 29: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 30: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 31: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 32: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 33: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 34: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 35: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 36: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 37: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 38: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 39: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 40: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 41: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 42: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 43: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 44: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 45: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 46: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 47: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 48: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 49: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 50: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 51: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 52: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 53: tombola.v1.RaiseVersionRequest
+	(*Replay)(nil),                       // 54: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 55: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 56: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 57: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 58: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 59: tombola.v1.Fund
+	(*History)(nil),                      // 60: tombola.money.v1.History
+	(*Recovery)(nil),                     // 61: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 62: tombola.v1.Life
+	(*v1.Change)(nil),                    // 63: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 64: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 65: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 66: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 67: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 68: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 69: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 70: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 71: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 72: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 73: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 74: tombola.v1.ReportResponse
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	23, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	24, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	25, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	26, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	27, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	28, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	29, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	30, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	31, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	32, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	33, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	24, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	25, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	26, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	27, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	28, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	29, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	30, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	31, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	32, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	33, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	34, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	6,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	34, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	35, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	7,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	35, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	36, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	37, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	38, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	36, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	37, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	38, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	39, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	39, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	40, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	41, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	42, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	43, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	40, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	41, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	42, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	43, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	44, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	44, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	45, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	46, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	45, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	46, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	47, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	47, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	48, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	49, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	50, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	51, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	48, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	49, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	50, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	51, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	52, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
 	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	52, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	53, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
 	2,  // 37: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	39, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	53, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	54, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	55, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	56, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	23, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	40, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	54, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	55, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	56, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	57, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	24, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	12, // 44: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	13, // 45: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	14, // 46: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	15, // 47: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	16, // 48: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	35, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	17, // 50: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	24, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	57, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	15, // 46: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	16, // 47: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	17, // 48: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	36, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	18, // 50: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	25, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	58, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
 	11, // 53: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	17, // 54: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	18, // 54: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
 	10, // 55: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
 	2,  // 56: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	58, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	59, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	60, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	51, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
-	5,  // 61: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	61, // 62: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	61, // 63: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	19, // 64: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	16, // 65: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	20, // 66: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	62, // 67: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	21, // 68: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	63, // 69: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	64, // 70: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	29, // 71: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	65, // 72: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	66, // 73: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	67, // 74: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	39, // 75: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	68, // 76: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	69, // 77: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	22, // 78: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	70, // 79: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	18, // 80: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	71, // 81: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	36, // 82: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	59, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	60, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	61, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	52, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	14, // 61: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
+	5,  // 62: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
+	62, // 63: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	62, // 64: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	20, // 65: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 66: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	21, // 67: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	63, // 68: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	22, // 69: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	64, // 70: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	65, // 71: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	30, // 72: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	66, // 73: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	67, // 74: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	68, // 75: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	40, // 76: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	69, // 77: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	70, // 78: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	71, // 79: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	23, // 80: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	72, // 81: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	19, // 82: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	73, // 83: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	37, // 84: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	74, // 85: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2776,7 +2869,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[16].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[17].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -2787,7 +2880,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
