@@ -23,6 +23,8 @@ type dispatcher interface {
 	enqueue(*Segment)
 	openSegments() []*Segment
 	hasReferee(engine string) bool
+	// hasSpareReferee reports whether one could make the job now, and hold up no other.
+	hasSpareReferee(*job) bool
 }
 
 // jobChecks is the checker's part of a job.
@@ -45,6 +47,8 @@ type jobChecks struct {
 type taskChecks struct {
 	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	unsampled bool
+	// unproven says that its output has called for a check.
+	unproven bool
 	// passed says that it has counted toward its worker's probation.
 	passed bool
 	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
@@ -89,6 +93,10 @@ func (c *checker) accept(j *job) bool {
 	j.unheard = j.stranded > 0 || j.hasUnanswered(func(t *task) bool { return !c.waitsFor(t) })
 	if j.accepted = j.listable(); j.accepted == nil {
 		return false
+	}
+	if c.checksAgainAfterParts(j) {
+		c.checkBeforeListing(j)
+		return c.accept(j)
 	}
 	for _, t := range j.tasks {
 		if w := t.worker; w.probation > 0 && t.state == delivered && !t.passed && t.agrees(j.accepted) && j.confirms(t) {

@@ -14,25 +14,12 @@ func (c *checker) compare(t *task) {
 	if ch := j.seg.channel; validate.Concealed(t.output.Data) && (t.worker.Referee || c.now.Before(ch.checkUntil)) {
 		ch.checkUntil = c.now.Add(checkFullyFor)
 	}
-	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
+	partsDiffer := c.comparePartsWithWhole(j, t)
+	differs := partsDiffer || t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
 	if differs {
 		c.dispute(j)
 	} else {
-		c.doubtIfUnproven(t)
-	}
-}
-
-// doubtIfUnproven is for an output that nothing speaks against.
-func (c *checker) doubtIfUnproven(t *task) {
-	j := t.job
-	// A late result's job may end with nothing to compare it with, and its worker must not know that it is safe.
-	if t.state == late && (c.checksAllOf(t.worker) && !j.confirms(t) || c.flip(checkRate)) {
-		c.doubt(t)
-	}
-	// A worker's word that the source is damaged would double its channel's cost, so a referee confirms it first.
-	if !t.worker.Referee && c.now.After(j.seg.channel.checkUntil) && validate.Concealed(t.output.Data) && !j.seg.damageDoubted {
-		j.seg.damageDoubted = true
-		c.doubt(t)
+		c.checkIfUnproven(t)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -64,6 +65,8 @@ type fakeTask struct {
 	// unprovable says that a referee convicts nobody of it, and stamped that its output says that the source is damaged.
 	unprovable, stamped bool
 	decline             work.Cause
+	// makeWhole, if set, has the last word on its output.
+	makeWhole func(*Output)
 }
 
 type mark struct {
@@ -238,10 +241,13 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 	f.declines = slices.DeleteFunc(f.declines, func(d work.Decline) bool { return d.ID == t.ID })
 	out := &Output{Receipt: proof.Receipt{Job: t.job, Worker: f.Key, Output: t.job.ID()}, Malformed: t.malformed, Missing: t.missing}
 	if t.stamped {
-		out.Data = validate.ConcealedStamp[:]
+		out.Data = mpegts.Stamp(nil, validate.ConcealedStamp)
 	}
 	if t.wrong || t.malformed {
 		out.Receipt.Output = proof.Hash{}
+	}
+	if t.makeWhole != nil {
+		t.makeWhole(out)
 	}
 	f.say(func(time.Time) {
 		if t.decline != 0 {

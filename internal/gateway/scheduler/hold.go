@@ -60,7 +60,7 @@ func (c *checker) learnPartTimes(seg *Segment) {
 	}
 	seg.channel.partTimes.add(seg.firstTime, timedSegments)
 	c.checkTimes.recent.add(seg.checkTime, timedChecks)
-	if slices.ContainsFunc(seg.jobs, (*job).checked) {
+	if slices.ContainsFunc(seg.jobs, func(j *job) bool { return j.checkedInHold }) {
 		seg.channel.lateChecks.count(c.now, slices.ContainsFunc(seg.jobs, (*job).checkerWasLate))
 	}
 }
@@ -99,6 +99,10 @@ func (seg *Segment) startHolds(now time.Time) {
 func (s *Scheduler) endHolds(seg *Segment) {
 	for seg.holdsEnded < len(seg.markedAt) && s.now.Sub(seg.markedAt[seg.holdsEnded]) >= seg.hold {
 		for _, j := range seg.jobs {
+			if j.secondCoinFlipped {
+				continue // Its worker has signed, so no wait can tell it anything.
+			}
+			j.checkedInHold = j.checked()
 			if !seg.parts[seg.holdsEnded].Last && s.checker.passedPart(j, seg.holdsEnded) == nil {
 				j.outlastedHold = true
 			}

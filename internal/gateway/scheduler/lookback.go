@@ -3,11 +3,12 @@ package scheduler
 import "time"
 
 // A worker whose parts all appear on time knows that its job has no slow check, and one whose part is past its hold sees at
-// once whether it has any. Referees put that risk back: they rerun outputs that are chosen only after their receipts are in.
+// once whether it has any. Checks that are drawn only after its last receipt put that risk back.
 //
-//   - The look back: a check that outlasts a hold has the same rendition of the channel's previous segment rerun.
-//     So a job is rerun about as often as its own check would have been slow.
-//   - The second coin is flipped for an output that had a part past its hold, and for one that no later segment can look back at.
+//   - The second coin is flipped for an output that had a part past its hold. Its check ends before the listing.
+//   - The look back: a check that outlasts a hold has a referee rerun the same rendition of the channel's previous segment,
+//     which is listed by then. So a job is rerun about as often as its own check would have been slow.
+//     A segment that no later one can look back at is rerun at the usual rate.
 
 // lookBackFor is how long a segment is kept for its channel's next one to be done.
 const lookBackFor = 10 * time.Second
@@ -20,16 +21,22 @@ func (c *checker) drawReruns(seg *Segment) {
 		return
 	}
 	c.learnPartTimes(seg)
-	for _, j := range seg.jobs {
-		switch t := j.accepted; {
-		case t == nil:
-		case j.releasedUnchecked && !t.unsampled:
-			c.rerun(t) // Its check began after parts were public, so the checker may have copied them.
-		case t.pastHold:
-			c.flipSecondCoin(t)
-		}
-	}
 	ch.previous = seg
+}
+
+// checksAgainAfterParts is asked when a job has an output to list. It says yes at most once.
+func (c *checker) checksAgainAfterParts(j *job) bool {
+	t := j.accepted
+	if j.secondCoinFlipped || t.worker.Referee {
+		return false
+	}
+	j.secondCoinFlipped = true
+	checkerMayHaveCopied := j.releasedUnchecked && !t.unsampled
+	again := checkerMayHaveCopied || t.pastHold && c.flip(j.hedgeRate())
+	if again {
+		c.counts.PartReruns++
+	}
+	return again
 }
 
 // lookBack lets go of the channel's previous segment. next is nil if none came in time.
@@ -41,7 +48,9 @@ func (c *checker) lookBack(ch *channel, next *Segment) {
 		switch t, following := j.accepted, j.followedBy(next); {
 		case t == nil:
 		case following == nil:
-			c.flipSecondCoin(t)
+			if c.flip(j.hedgeRate()) {
+				c.rerun(t)
+			}
 		case following.checkWasLate() && (following.spot || !j.confirms(t)):
 			c.rerun(t)
 		}
@@ -73,19 +82,17 @@ func (j *job) followedBy(next *Segment) *job {
 
 func (j *job) checked() bool { return j.check || j.spot }
 
-func (j *job) checkWasLate() bool { return j.checked() && j.outlastedHold && j.started() }
+func (j *job) checkWasLate() bool { return j.checkedInHold && j.outlastedHold && j.started() }
 
-func (c *checker) flipSecondCoin(t *task) {
-	if c.flip(t.job.hedgeRate()) {
-		c.rerun(t)
-	}
-}
-
-// rerun has a referee judge an output once it is listed.
+// rerun has a referee judge an output. If that has yet to be proposed, its listing waits for a check instead.
 func (c *checker) rerun(t *task) {
-	if !t.worker.Referee && !t.worker.Banned && !t.doubted && t.job.verdict == nil {
+	if t.worker.Referee || t.worker.Banned || t.doubted || t.job.verdict != nil {
+		return
+	}
+	if c.counts.PartReruns++; t.seg.mayBePublic() {
 		c.doubt(t)
 		c.reruns.add(c.now, t)
-		c.counts.PartReruns++
+	} else {
+		c.callForCheck(t)
 	}
 }

@@ -17,8 +17,9 @@ type jobParts struct {
 	// and releasedUnchecked that one was released while the job had no check.
 	releasedParts              []*Output
 	refuted, releasedUnchecked bool
-	// outlastedHold says that a part had not passed by the end of its hold.
-	outlastedHold bool
+	// outlastedHold says that a part had not passed by the end of its hold, and checkedInHold that the job had a check by the end of one.
+	outlastedHold, checkedInHold bool
+	secondCoinFlipped            bool
 }
 
 // taskParts is what a task knows of its parts.
@@ -34,8 +35,13 @@ func (out *Output) flawed() bool { return out.Malformed || out.Missing }
 
 func sameBytes(a, b *Output) bool { return a.Receipt.Output == b.Receipt.Output }
 
-// comparePart sets a new part beside the others of its job. After any difference, only a referee's output counts.
+// comparePart sets a new part beside its job's wholes, and its other copies. After any difference, only a referee's output counts.
 func (c *checker) comparePart(j *job, out *Output) {
+	for _, t := range j.tasks {
+		if t.output != nil && c.comparePartsWithWhole(j, t) {
+			c.dispute(j)
+		}
+	}
 	index := int(out.Part.Index)
 	// Workers on another engine made another job.
 	makers := slices.DeleteFunc(slices.Clone(j.partMakers), func(t *task) bool {
@@ -47,23 +53,65 @@ func (c *checker) comparePart(j *job, out *Output) {
 	j.markDisputed()
 	c.dispatcher.enqueue(j.seg)
 	for _, t := range makers {
-		own, rival, refereed := t.parts[index], proof.Key{}, false
+		own, rival := t.parts[index], proof.Key{}
 		for _, o := range makers {
 			if !sameBytes(o.parts[index], own) {
 				rival = o.worker.Key
-			} else if o.worker.Referee {
-				refereed = true
 			}
 		}
 		if t.worker.Referee && index < len(j.releasedParts) && !j.changedEngine() && !sameBytes(own, j.releasedParts[index]) {
 			j.refuteFrom(index)
 		}
-		if refereed {
+		if j.refereeMade(t, own) {
 			t.clearPart(own)
 		} else {
 			c.accusePart(t, own, rival)
 		}
 	}
+}
+
+// comparePartsWithWhole accuses the first part of each worker's that a whole output contradicts, and reports whether there is any.
+// The whole may be that worker's own, or come from one that signs no parts.
+func (c *checker) comparePartsWithWhole(j *job, whole *task) (differs bool) {
+	if whole.output.flawed() {
+		return false
+	}
+	for _, t := range j.partMakers {
+		if t.engine != whole.engine || t.worker.Referee && whole.worker.Referee {
+			continue
+		}
+		if part := t.accusedPart; part != nil && j.refereeMade(t, part) {
+			t.clearPart(part)
+		}
+		within := partsWithin(whole.output, t.parts)
+		if within == len(t.parts) {
+			continue
+		}
+		differs = true
+		if part := t.parts[within]; !j.refereeMade(t, part) {
+			c.accusePart(t, part, t.rivalIn(whole))
+		}
+	}
+	return differs
+}
+
+// rivalIn returns no key for a worker that contradicts itself.
+func (t *task) rivalIn(other *task) proof.Key {
+	if other.worker == t.worker {
+		return proof.Key{}
+	}
+	return other.worker.Key
+}
+
+// refereeMade reports whether a referee has made the bytes of a task's part, as a part or within its whole.
+func (j *job) refereeMade(t *task, part *Output) bool {
+	index := int(part.Part.Index)
+	if j.verdict != nil && part.Data != nil && !part.flawed() && partsWithin(j.verdict.output, t.parts) > index {
+		return true
+	}
+	return slices.ContainsFunc(j.partMakers, func(o *task) bool {
+		return o.worker.Referee && len(o.parts) > index && sameBytes(o.parts[index], part)
+	})
 }
 
 func (c *checker) accusePart(t *task, part *Output, rival proof.Key) {

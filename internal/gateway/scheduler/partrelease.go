@@ -106,7 +106,7 @@ func partsWithin(whole *Output, parts []*Output) int {
 		if i > 0 {
 			slice = slice[min(mpegts.TablesBytes, len(slice)):]
 		}
-		if !bytes.HasPrefix(rest, slice) {
+		if endsEarly := part.Part != nil && part.Part.Last && len(slice) < len(rest); endsEarly || !bytes.HasPrefix(rest, slice) {
 			return i
 		}
 		rest = rest[len(slice):]

@@ -49,6 +49,13 @@ func (s *Scheduler) want(jobs []*job) {
 	}
 }
 
+func (s *Scheduler) hasSpareReferee(j *job) bool {
+	needed := cost([]*job{j}, purposeReferee)
+	return slices.ContainsFunc(s.referees, func(w *Worker) bool {
+		return w.usable() && j.fits(w) && s.spareRoom(w) >= min(needed, w.load.Capacity)
+	})
+}
+
 // spareRoom is what a doubt may take of a referee: at most half of a busy one, and never what the next segment will want.
 // That one would become a gap, and its output one more doubt.
 func (s *Scheduler) spareRoom(w *Worker) work.CPU {

@@ -49,12 +49,12 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 // review reports whether a job's accepted output may still be listed. If not, the job notes the check that it lacks.
 func (c *checker) review(j *job, standard Standard) bool {
 	t, docket := j.accepted, j.seg.Docket
-	needsCheck := standard >= Checked || c.suspects(t.worker)
-	if needsCheck {
+	if standard >= Checked || c.suspects(t.worker) {
 		j.requireCheck()
 	}
 	j.disputed = j.disputed || standard == Refereed || docket != nil && docket.Failed(t.output.Receipt.Output)
 	unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
-	inDoubt := j.disputed || t.worker.Banned || needsCheck && !j.confirms(t) || unheard
+	lacksCheck := !t.unsampled && (j.spot || !j.confirms(t))
+	inDoubt := j.disputed || t.worker.Banned || lacksCheck || unheard
 	return t.worker.Referee || !inDoubt
 }

@@ -125,7 +125,7 @@ type Scheduler struct {
 type Counts struct {
 	Tasks                                       [purposes]uint64
 	Declined, Stalls, Shed, Trimmed, FoundWrong uint64
-	// PartReruns counts the outputs that a look back or a second coin gave to a referee.
+	// PartReruns counts the outputs that a look back or a second coin had checked again.
 	PartReruns uint64
 }
 

@@ -295,7 +295,7 @@ func (s *Scheduler) finish(seg *Segment) {
 		seg.Tickets = append(seg.Tickets, j.id)
 		for _, t := range j.tasks {
 			// It owes a check that has run out of time. Otherwise a cheat on a late segment would risk nothing.
-			if t.state == delivered && !t.worker.Referee && j.accepted == nil && !j.hopeless {
+			if j.accepted == nil && (t.unproven || t.state == delivered && !t.worker.Referee && !j.hopeless) {
 				s.checker.doubt(t)
 			} else if t.doubted {
 				s.enqueue(seg)
