@@ -12,17 +12,12 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestAVerdictThatARestoreLosesStillReachesItsRecording(t *testing.T) {
 	t.Parallel()
-	const symptom = "the recording keeps the wrong video"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 2, Recorders: 1})
 	b, v := n.lowLatencyBroadcaster("news", n.Gateways[0]), n.viewer("news")
 	n.tombola("channel", "set", "news", "--recording", "automatic").ok()
@@ -61,7 +56,7 @@ func TestAVerdictThatARestoreLosesStillReachesItsRecording(t *testing.T) {
 		_, text = httpGet(t, beside(recording.Playlist, partsRendition+".m3u8"))
 		return lists(right) && !lists(later)
 	})
-	require.False(t, lists(lost), symptom)
+	require.False(t, lists(lost), "the recording keeps the wrong video")
 }
 
 func (n *network) withdrawAsReferee(claim proof.Receipt, evidence *v1.Evidence) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -31,11 +32,15 @@ func (n *network) impersonate(node *cluster.Node, change func(*worker.Config)) {
 	file, err := config.Load(node.ConfigFile())
 	require.NoError(n.t, err)
 	ready, ended := make(chan struct{}), make(chan struct{})
-	file.Worker.Ready = func() { close(ready) }
+	file.Worker.Ready = sync.OnceFunc(func() { close(ready) })
 	change(&file.Worker)
 	go func() {
 		defer close(ended)
-		assert.NoError(n.t, worker.Run(n.t.Context(), file.Worker))
+		err := worker.Run(n.t.Context(), file.Worker)
+		for client.Restored(err) { // The program starts afresh then.
+			err = worker.Run(n.t.Context(), file.Worker)
+		}
+		assert.NoError(n.t, err)
 	}()
 	n.t.Cleanup(func() { <-ended })
 	select {

@@ -2,8 +2,10 @@ package ledger_test
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -34,7 +37,7 @@ func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	c, referees := n.convictOf(1, make([]byte, 5<<20)) // Over the limit of other requests.
-	n.referee.Deposit(n.ctx, referees)
+	require.NoError(t, n.referee.Deposit(n.ctx, referees))
 	leader := n.leader()
 	keep := func(e *pb.Evidence) connect.Code {
 		round := n.round() // The node may have handed over, and a follower learns of changes later.
@@ -61,6 +64,36 @@ func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
 	require.Len(t, files(), 2, "only the new conviction's")
 }
 
+func TestADepositGoesOnUntilMostNodesHaveTheEvidence(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	c, evidence := n.convictOf(1, []byte("source"))
+	var servers []*http.Server
+	tried := make(chan struct{}, len(n.members))
+	for _, m := range n.members {
+		n.stops[m.Name]()
+		once := sync.OnceFunc(func() { tried <- struct{}{} })
+		server := &http.Server{ // It breaks each call off, as a node that dies does.
+			TLSConfig: must(identity.Load(n.config(m).Key)).ServerTLS(n.public.Key),
+			Handler:   http.HandlerFunc(func(http.ResponseWriter, *http.Request) { once(); panic(http.ErrAbortHandler) }),
+		}
+		listener := must(net.Listen("tcp", m.Address))
+		go func() { _ = server.ServeTLS(listener, "", "") }()
+		servers = append(servers, server)
+	}
+	deposited := make(chan error)
+	go func() { deposited <- n.referee.Deposit(n.ctx, evidence) }()
+	for range servers {
+		<-tried
+	}
+	for _, server := range servers {
+		require.NoError(t, server.Shutdown(n.ctx))
+	}
+	n.start(n.members...)
+	require.NoError(t, <-deposited)
+	require.Equal(t, "source", string(must(n.operator.Evidence(n.ctx, n.public.Key, c)).Source))
+}
+
 func TestEvidenceMayTakeLongerToComeThanOtherRequests(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
@@ -85,7 +118,7 @@ func TestEvidenceOutlastsTheReplacementOfEveryNode(t *testing.T) {
 	n := newNetwork(t)
 	c, evidence := n.convictOf(1, []byte("source"))
 	evidence.WorkerOutput = []byte("wrong")
-	n.referee.Deposit(n.ctx, evidence)
+	require.NoError(t, n.referee.Deposit(n.ctx, evidence))
 	for _, m := range n.members {
 		n.stops[m.Name]()
 		require.NoError(t, os.RemoveAll(n.path(m.Name)))

@@ -78,7 +78,7 @@ type Ledger interface {
 	Redeem(context.Context, *pb.RedeemRequest) (*pb.Payment, error)
 	Convict(context.Context, *pb.ConvictRequest) (*pb.Conviction, error)
 	WithdrawOutput(context.Context, *pb.WithdrawOutputRequest) (*pb.WithdrawOutputResponse, error)
-	Deposit(context.Context, *pb.Evidence)
+	Deposit(context.Context, *pb.Evidence) error
 	ApproveEngine(context.Context, *pb.ApproveEngineRequest) (*pb.Engine, error)
 }
 

@@ -136,10 +136,13 @@ type fakeLedger struct {
 	convicted chan *pb.ConvictRequest
 	// withdrawn, if set, must take each withdrawal before that is answered.
 	withdrawn chan *pb.WithdrawOutputRequest
+	// deposited, if set, has each verdict make a conviction, and must take its evidence.
+	deposited chan *pb.Evidence
 
 	mu       sync.Mutex
 	standing pb.Worker_Standing
 	round    uint64
+	life     int64
 	gateways []*pb.Gateway
 	engines  []*pb.Engine
 	// answers are the errors that the next changes get.
@@ -169,7 +172,7 @@ func (l *fakeLedger) Poll(_ context.Context, request *pb.PollRequest) (reply *pb
 	}
 	l.set(func() {
 		reply = &pb.PollResponse{
-			Rules: &pb.Rules{RoundMs: 100}, Round: l.round, Gateways: slices.Clone(l.gateways), Engines: l.engines,
+			Rules: &pb.Rules{RoundMs: 100}, Round: l.round, LifeUnixMs: l.life, Gateways: slices.Clone(l.gateways), Engines: l.engines,
 			Worker: &pb.Worker{Standing: l.standing, Rate: uint32(ticket.DefaultRate)},
 		}
 	})
@@ -188,13 +191,23 @@ func (l *fakeLedger) Redeem(_ context.Context, request *pb.RedeemRequest) (*pb.P
 	return &pb.Payment{Worker: t.Worker[:], Amount: uint64(prize)}, nil
 }
 
-func (l *fakeLedger) Deposit(context.Context, *pb.Evidence) {}
+func (l *fakeLedger) Deposit(ctx context.Context, evidence *pb.Evidence) error {
+	select {
+	case l.deposited <- evidence:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 func (l *fakeLedger) Convict(_ context.Context, request *pb.ConvictRequest) (*pb.Conviction, error) {
 	if err := l.answer(); err != nil {
 		return nil, err
 	}
 	l.convicted <- request
+	if l.deposited != nil {
+		return &pb.Conviction{Verdict: request.Verdict}, nil
+	}
 	return cmp.Or(l.conviction, &pb.Conviction{}), nil
 }
 

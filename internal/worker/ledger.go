@@ -67,7 +67,7 @@ func (w *worker) follow(ctx context.Context) error {
 }
 
 func (w *worker) poll(ctx context.Context) error {
-	request := &pb.PollRequest{LifeUnixMs: w.life}
+	request := &pb.PollRequest{LifeUnixMs: w.life.Load()}
 	if w.wallet != nil {
 		defer w.wallet.Flush()
 		request.DrawsFrom = uint64(w.wallet.NextDraw())
@@ -78,7 +78,9 @@ func (w *worker) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.life = reply.LifeUnixMs
+	if isNews := w.life.Swap(reply.LifeUnixMs) != reply.LifeUnixMs; isNews && w.docket != nil {
+		w.background.Go(w.refileWithdrawals)
+	}
 	standing, heldUntil := reply.GetWorker().GetStanding(), reply.GetWorker().GetHeldUntil()
 	banned := standing == pb.Worker_STANDING_BANNED
 	switch was := w.currentTerms(); {

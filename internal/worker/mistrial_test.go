@@ -71,9 +71,7 @@ func TestAVerdictOutlastsItsRefereeWhileTheLedgerIsDown(t *testing.T) {
 	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
 	stop()
 	require.NoError(t, wait())
-	files, err := os.ReadDir(w.cfg.Dir)
-	require.NoError(t, err)
-	require.Empty(t, files)
+	w.requireOnlyAFiledVerdict()
 }
 
 func TestAVerdictIsAnnouncedThoughTheDiskStalls(t *testing.T) {
@@ -97,9 +95,7 @@ func TestAVerdictIsAnnouncedThoughTheDiskStalls(t *testing.T) {
 	resume()
 	stop()
 	require.NoError(t, wait())
-	files, err := os.ReadDir(w.cfg.Dir)
-	require.NoError(t, err)
-	require.Empty(t, files, "a file that comes after its conviction is removed too")
+	w.requireOnlyAFiledVerdict() // A file that comes after its conviction is removed too.
 }
 
 func TestARefereeNeedsAFolderThatItCanWrite(t *testing.T) {

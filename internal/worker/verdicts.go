@@ -44,8 +44,12 @@ func checkVerdictFolder(dir string) error {
 }
 
 func (w *worker) verdictFile(verdict *work.Verdict) string {
-	id := proof.Sum(canon.Marshal(&verdict.Claim))
-	return filepath.Join(w.cfg.Dir, fmt.Sprintf("%x%s", id[:], verdictSuffix))
+	return w.fileOfClaim(canon.Marshal(&verdict.Claim), verdictSuffix)
+}
+
+func (w *worker) fileOfClaim(receipt []byte, suffix string) string {
+	id := proof.Sum(receipt)
+	return filepath.Join(w.cfg.Dir, fmt.Sprintf("%x%s", id[:], suffix))
 }
 
 // deliverVerdict puts a verdict on the disk before anybody hears of it, so that no restart frees a cheat that was caught.
@@ -88,7 +92,7 @@ func (w *worker) announceKept() {
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
-// Its file stays until the ledger has answered about both the conviction and the withdrawal.
+// Its file stays until the ledger has answered about the conviction, its evidence and the withdrawal.
 // awaitFile returns once the verdict's file is no longer being written.
 func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFile func()) {
 	w.mu.Lock()
@@ -118,12 +122,13 @@ func (w *worker) tellLedger(verdict *work.Verdict, evidence *pb.Evidence) (answe
 
 	withdrawalAnswered := make(chan bool, 1)
 	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence.SourceStatement) }()
+	var depositErr error
 	// A worker that is banned already has a conviction for another job.
 	if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
 		evidence.Conviction = conviction.Id
-		w.ledger.Deposit(w.alive, evidence)
+		depositErr = w.ledger.Deposit(w.alive, evidence)
 	}
-	if !<-withdrawalAnswered {
+	if !<-withdrawalAnswered || depositErr != nil {
 		return false
 	}
 	return conviction != nil || w.alive.Err() == nil // While the referee runs, no conviction means a refusal.
@@ -185,19 +190,16 @@ func (w *worker) file(verdict *work.Verdict) (conviction *pb.Conviction) {
 	return conviction
 }
 
-// withdrawOutput is for every verdict, since only the ledger knows whether the output was shown in parts.
+// withdrawOutput is for every verdict, since only the ledger knows whether the output was shown.
 func (w *worker) withdrawOutput(claim *proof.Receipt, sourceStatement []byte) (answered bool) {
-	request := &pb.WithdrawOutputRequest{Receipt: canon.Marshal(claim)}
+	filed := &pb.FiledVerdict{Receipt: canon.Marshal(claim)}
 	if source, _, ok := proof.ParseInput(w.network.Key, &claim.Job, sourceStatement); ok {
-		request.Broadcast = source.Broadcast
+		filed.Broadcast = source.Broadcast
 	}
 	c := w.caseOf(claim.Worker)
 	c.withdrawing.Lock()
 	defer c.withdrawing.Unlock()
-	return w.askLedger("withdraw a wrong output", claim.Worker, func(ctx context.Context) error {
-		_, err := w.ledger.WithdrawOutput(ctx, request)
-		return err
-	})
+	return w.fileWithdrawal(claim.Worker, filed)
 }
 
 // askLedger repeats a call about a verdict until the ledger answers, or the referee has stopped.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -28,7 +29,61 @@ func TestAVerdictIsKeptAfterItsConvictionUntilItsOutputIsWithdrawn(t *testing.T)
 	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.withdrawn).Receipt)
 	stop()
 	require.NoError(t, wait())
+	w.requireOnlyAFiledVerdict()
+}
+
+func (w *world) requireOnlyAFiledVerdict() {
 	files, err := os.ReadDir(w.cfg.Dir)
-	require.NoError(t, err)
-	require.Empty(t, files)
+	require.NoError(w.t, err)
+	require.Len(w.t, files, 1)
+	require.Contains(w.t, files[0].Name(), filedSuffix)
+}
+
+func TestAVerdictIsKeptUntilTheLedgerHasItsEvidence(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.DrainTimeout, w.ledger.deposited = time.Millisecond, make(chan *pb.Evidence)
+	g := w.gateway("gateway-1")
+	stop, wait := w.start()
+	g.welcome().dispute()
+	receive(t, w.ledger.convicted)
+	stop()
+	require.NoError(t, wait())
+	kept, _ := filepath.Glob(filepath.Join(w.cfg.Dir, "*"+verdictSuffix))
+	require.Len(t, kept, 1)
+
+	w.start()
+	require.NotEmpty(t, receive(t, w.ledger.deposited).Source)
+}
+
+func TestARefereeRepeatsItsWithdrawalsOnlyToALedgerThatWasRestored(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.ledger.withdrawn = make(chan *pb.WithdrawOutputRequest, 10)
+	// It is down through the restores to lives 2 and 3.
+	for run, step := range []struct{ life, withdrawals int64 }{{1, 1}, {1, 1}, {3, 2}, {3, 2}, {4, 3}} {
+		w.ledger.set(func() { w.ledger.life = step.life })
+		g := w.gateway("gateway-1")
+		stop, wait := w.start()
+		if s := g.welcome(); run == 0 {
+			s.dispute()
+			receive(t, w.ledger.convicted)
+		}
+		stop()
+		require.NoError(t, wait())
+		require.Len(t, w.ledger.withdrawn, int(step.withdrawals))
+		require.Empty(t, w.ledger.convicted, "staff may have overturned it")
+	}
+}
+
+func TestOnlyTheNewestFiledVerdictsAreKept(t *testing.T) {
+	dir := t.TempDir()
+	for age, name := range []string{"b" + filedSuffix, "c" + filedSuffix, "a" + filedSuffix, "d" + verdictSuffix} {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
+		require.NoError(t, os.Chtimes(filepath.Join(dir, name), time.Time{}, time.Unix(int64(100-age), 0)))
+	}
+	require.NoError(t, keepNewestFiled(dir, 2))
+	left, _ := os.ReadDir(dir)
+	require.Len(t, left, 3)
+	require.NoFileExists(t, filepath.Join(dir, "a"+filedSuffix))
 }

@@ -38,9 +38,10 @@ type worker struct {
 	// alive ends when the drain does. Until then, background counts the links and disputes.
 	alive      context.Context
 	background sync.WaitGroup
-	// routes and life, which is the ledger's, belong to the goroutine that polls.
+	// life is the ledger's. It is 0 until a poll has been answered.
+	life atomic.Int64
+	// routes belong to the goroutine that polls.
 	routes map[string]*route
-	life   int64
 	// pollNow hurries that goroutine.
 	pollNow chan struct{}
 	// instance tells this process from another with the same key.

@@ -753,7 +753,70 @@ func (x *GetDisputeRequest) GetReceipt() []byte {
 	return nil
 }
 
-// A KeptVerdict is a referee's file, until the ledger has the conviction.
+// A FiledVerdict takes the place of a KeptVerdict, since a restore can lose the withdrawal of its output.
+type FiledVerdict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in WithdrawOutputRequest.
+	Receipt   []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Broadcast uint64 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
+	// That of the ledger which last took the withdrawal, or 0 if that is not known.
+	LifeUnixMs    int64 `protobuf:"varint,3,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FiledVerdict) Reset() {
+	*x = FiledVerdict{}
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FiledVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FiledVerdict) ProtoMessage() {}
+
+func (x *FiledVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FiledVerdict.ProtoReflect.Descriptor instead.
+func (*FiledVerdict) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FiledVerdict) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *FiledVerdict) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
+func (x *FiledVerdict) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
+// A KeptVerdict is a referee's file, until the ledger has its conviction, its evidence and its withdrawal.
 type KeptVerdict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Verdict, as gateways are sent it.
@@ -765,7 +828,7 @@ type KeptVerdict struct {
 
 func (x *KeptVerdict) Reset() {
 	*x = KeptVerdict{}
-	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	mi := &file_tombola_v1_docket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +840,7 @@ func (x *KeptVerdict) String() string {
 func (*KeptVerdict) ProtoMessage() {}
 
 func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_docket_proto_msgTypes[10]
+	mi := &file_tombola_v1_docket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +853,7 @@ func (x *KeptVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptVerdict.ProtoReflect.Descriptor instead.
 func (*KeptVerdict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_docket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeptVerdict) GetVerdict() []byte {
@@ -864,7 +927,12 @@ const file_tombola_v1_docket_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12/\n" +
 	"\bdisputes\x18\x03 \x03(\v2\x13.tombola.v1.DisputeR\bdisputes\"-\n" +
 	"\x11GetDisputeRequest\x12\x18\n" +
-	"\areceipt\x18\x01 \x01(\fR\areceipt\"Y\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\"h\n" +
+	"\fFiledVerdict\x12\x18\n" +
+	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1c\n" +
+	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12 \n" +
+	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
+	"lifeUnixMs\"Y\n" +
 	"\vKeptVerdict\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\fR\averdict\x120\n" +
 	"\bevidence\x18\x02 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence2\xbf\x02\n" +
@@ -888,7 +956,7 @@ func file_tombola_v1_docket_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_docket_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tombola_v1_docket_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tombola_v1_docket_proto_goTypes = []any{
 	(Dispute_Ruling)(0),               // 0: tombola.v1.Dispute.Ruling
 	(OfferEvidenceResponse_Answer)(0), // 1: tombola.v1.OfferEvidenceResponse.Answer
@@ -902,7 +970,8 @@ var file_tombola_v1_docket_proto_goTypes = []any{
 	(*ListDisputesRequest)(nil),       // 9: tombola.v1.ListDisputesRequest
 	(*ListDisputesResponse)(nil),      // 10: tombola.v1.ListDisputesResponse
 	(*GetDisputeRequest)(nil),         // 11: tombola.v1.GetDisputeRequest
-	(*KeptVerdict)(nil),               // 12: tombola.v1.KeptVerdict
+	(*FiledVerdict)(nil),              // 12: tombola.v1.FiledVerdict
+	(*KeptVerdict)(nil),               // 13: tombola.v1.KeptVerdict
 }
 var file_tombola_v1_docket_proto_depIdxs = []int32{
 	0,  // 0: tombola.v1.Dispute.ruling:type_name -> tombola.v1.Dispute.Ruling
@@ -939,7 +1008,7 @@ func file_tombola_v1_docket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_docket_proto_rawDesc), len(file_tombola_v1_docket_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

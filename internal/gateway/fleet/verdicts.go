@@ -92,7 +92,7 @@ func (f *Fleet) holdVerdict(ctx context.Context, verdict *work.Verdict, output [
 		f.countVerdict(cheat, -1)
 		// The referee gives the ledger the rest of the evidence.
 		if c := f.config.Registry.Conviction(cheat); output != nil && bytes.Equal(c.GetReceipt(), canon.Marshal(&verdict.Claim)) {
-			f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: c.GetId(), WorkerOutput: output})
+			_ = f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: c.GetId(), WorkerOutput: output}) // A replay needs only its hash.
 		}
 	}()
 }

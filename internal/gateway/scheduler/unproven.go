@@ -33,7 +33,9 @@ func (c *checker) callForCheck(t *task) {
 	}
 }
 
-func (seg *Segment) mayBePublic() bool { return seg.stage == listed || seg.stage == done && seg.proposed }
+func (seg *Segment) mayBePublic() bool {
+	return seg.stage == listed || seg.stage == done && seg.proposed
+}
 
 // checkBeforeListing has a referee make the job, or another operator if none has room to spare.
 // Senders and workers can cause such checks at will, and must not be able to swamp the referees.

@@ -26,7 +26,8 @@ const (
 	// Evidence may take evidenceGrace, and then its time on a line of 1 Mbit/s.
 	evidenceGrace, slowestBytesPerSecond = 30 * time.Second, 125_000
 	// depositPause is the wait for a node that is down, or has not applied the conviction yet.
-	depositPause = time.Second
+	// It doubles after each round that leaves most nodes without the evidence.
+	depositPause, longestDepositPause = time.Second, 10 * time.Minute
 )
 
 // EvidenceTimeout is how long that many bytes of evidence may take to reach a node.
@@ -35,19 +36,42 @@ func EvidenceTimeout(bytes int) time.Duration {
 }
 
 // Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
-// Nothing depends on that but a later replay, so it only logs a failure.
-func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) {
+// It goes on until most have kept it, or have refused it for good, as they do once its bond is no longer held.
+// It fails only if ctx ends first, so the caller must keep its copy until then.
+func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) error {
+	var answered []string
+	for pause := depositPause; ; pause = min(2*pause, longestDepositPause) {
+		nodes := c.network.Nodes()
+		left := slices.DeleteFunc(slices.Clone(nodes), func(address string) bool { return slices.Contains(answered, address) })
+		more := c.depositAt(ctx, left, evidence)
+		if 2*(len(left)-len(more)) < len(nodes) {
+			return nil
+		}
+		if answered = append(answered, more...); !pace.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// depositAt returns the nodes that have kept the evidence, or refused it for good.
+func (c *Client) depositAt(ctx context.Context, addresses []string, evidence *pb.Evidence) (answered []string) {
 	apart := &Client{transport: c.transport.Clone()}
 	defer apart.Close()
 	var nodes sync.WaitGroup
-	for _, address := range c.network.Nodes() {
-		nodes.Go(func() {
-			if err := apart.deposit(ctx, address, evidence); err != nil {
-				slog.Warn("a ledger node did not keep a conviction's evidence", "node", address, "conviction", fmt.Sprintf("%x", evidence.Conviction), "error", err)
-			}
-		})
+	failures := make([]error, len(addresses))
+	for i, address := range addresses {
+		nodes.Go(func() { failures[i] = apart.deposit(ctx, address, evidence) })
 	}
 	nodes.Wait()
+	for i, err := range failures {
+		if err != nil {
+			slog.Warn("a ledger node did not keep a conviction's evidence", "node", addresses[i], "conviction", fmt.Sprintf("%x", evidence.Conviction), "error", err)
+		}
+		if err == nil || Refused(err) {
+			answered = append(answered, addresses[i])
+		}
+	}
+	return answered
 }
 
 // deposit waits for its turn for as long as the node answers. It gives up a node that fails for EvidenceTimeout.

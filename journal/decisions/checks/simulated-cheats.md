@@ -1,0 +1,28 @@
+# A simulation of cheats against the scheduler
+
+## The problem
+
+A tester found two cheats that the scheduler let through, with no fault. Each needed a pair of things that no test had together: a stamp on a wrong output, and wrong parts beside workers that sign none.
+The lab has more kinds of cheat, but a run takes minutes, and its audit excuses what it cannot time.
+
+## The design
+
+`TestCheatsThatStampWithholdDelayAndContradictThemselves` runs the real scheduler on the pretend clock of its unit tests. A seed is 432 segments of 12 channels, half of them in parts and one damaged, and takes 0.3 s.
+Four cheats at a time spoil one task in six, from a random part on. They also stamp, withhold their end, delay it or their parts, answer cancels with results, or sign parts and a whole that differ. Two that spoil the same parts agree, so they collude by chance.
+All, half or none of the honest workers sign parts. The referee is sometimes frozen, and sometimes full. The pipeline and the docket are stand-ins.
+
+Outputs have bytes here, one for each part. The older tests have only hashes, which is why none could hold a part against a whole.
+
+| Rule | Breaches in 24 seeds, before the fixes | Seeds with one | In 400 seeds, after |
+|---|---|---|---|
+| Nothing is published while a check of it is open | 1,980 | 24 | 0 |
+| No part stays beside a listed whole that contradicts it | 152 | 19 | 0 |
+| Each signer of refuted bytes is accused | 62 | 9 | 0 |
+| Nothing that is listed whole fails a later check | 22 | 11 | 0 |
+| Nothing that a referee has refuted is published; what it refutes later is withdrawn; no honest worker is convicted | 0 | 0 | 0 |
+
+`-cheat-seeds 400` gives the last column. The first version of the fix passed the tester's cases, and still failed 3 of 100 seeds: [a look back](../../bugs/checks/doubted-output-is-listed.md) could fall on a segment that was not yet listed.
+
+## What it does not cover
+
+One gateway, one engine, and no lost links but those that the scheduler ends itself. Its referee is right by construction, so "no honest worker is convicted" tests only who is put before it.
