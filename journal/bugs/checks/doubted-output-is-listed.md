@@ -19,7 +19,7 @@ A referee makes the check if it has room to spare, and otherwise another operato
 |---|---|
 | Keep the doubt, and have the listing wait for it | A doubt is two runs, one of the whole ladder, and waits for spare room. A busy or absent referee would cost the rendition |
 | Always a spot check | Senders choose how many sources are damaged, and workers how many results are late. Either could take the room that other channels' checks need |
-| Only withdraw afterwards | Viewers would have had the bytes. That is [done too](plain-channels-keep-refuted-video.md), for verdicts that no gateway could wait for |
+| Only withdraw afterwards | Viewers would have had the bytes. |
 
 A late result that comes once its listing is proposed, and has the listed bytes, no longer gets a coin. Those bytes had their own, and a referee or a second operator confirmed them when the link was lost.
 
