@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: tombola/money/v1/history.proto
 
-// Which log entries a money state has applied, and what a restore adds to it. All of it is since version 6.
+// Which log entries a money state has applied, and what a restore adds to it. It began with version 6.
 
 package moneyv1
 
@@ -225,8 +225,10 @@ type Decision struct {
 	// A Command.
 	Command []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
 	// Of the account or operator that it concerns. After a restore, the same name may be somebody else's.
-	Owner         []byte `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
-	Nonce         []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Owner []byte `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// If it concerns a channel: the ids of those that have had its name, oldest first, and last its own. Archives of version 6 may lack them.
+	Creations     []uint64 `protobuf:"fixed64,4,rep,packed,name=creations,proto3" json:"creations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Decision) GetOwner() []byte {
 func (x *Decision) GetNonce() []byte {
 	if x != nil {
 		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Decision) GetCreations() []uint64 {
+	if x != nil {
+		return x.Creations
 	}
 	return nil
 }
@@ -361,8 +370,10 @@ type Recovery struct {
 	Paused bool `protobuf:"varint,1,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The next Life's name must be higher.
 	NewestLife int64 `protobuf:"varint,2,opt,name=newest_life,json=newestLife,proto3" json:"newest_life,omitempty"`
-	// Carried decisions that wait for their account, their worker or enough money.
-	Waiting       []*Decision `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// Carried decisions that wait for what they are about, or for enough money.
+	Waiting []*Decision `protobuf:"bytes,3,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// Since version 7. The playlist groups must leap past the positions of the ledger that the last restore replaced.
+	PlaylistsLeap bool `protobuf:"varint,4,opt,name=playlists_leap,json=playlistsLeap,proto3" json:"playlists_leap,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +429,13 @@ func (x *Recovery) GetWaiting() []*Decision {
 	return nil
 }
 
+func (x *Recovery) GetPlaylistsLeap() bool {
+	if x != nil {
+		return x.PlaylistsLeap
+	}
+	return false
+}
+
 var File_tombola_money_v1_history_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_history_proto_rawDesc = "" +
@@ -439,22 +457,24 @@ const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\aHistory\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x120\n" +
 	"\aapplied\x18\x02 \x03(\v2\x16.tombola.money.v1.SpanR\aapplied\x121\n" +
-	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"P\n" +
+	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"n\n" +
 	"\bDecision\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\fR\x05nonce\"\xa8\x01\n" +
+	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x1c\n" +
+	"\tcreations\x18\x04 \x03(\x06R\tcreations\"\xa8\x01\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
 	"newestLife\x121\n" +
 	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\x124\n" +
-	"\acarried\x18\x04 \x03(\v2\x1a.tombola.money.v1.DecisionR\acarried\"y\n" +
+	"\acarried\x18\x04 \x03(\v2\x1a.tombola.money.v1.DecisionR\acarried\"\xa0\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
 	"newestLife\x124\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1a.tombola.money.v1.DecisionR\awaitingB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
+	"\awaiting\x18\x03 \x03(\v2\x1a.tombola.money.v1.DecisionR\awaiting\x12%\n" +
+	"\x0eplaylists_leap\x18\x04 \x01(\bR\rplaylistsLeapB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
 	file_tombola_money_v1_history_proto_rawDescOnce sync.Once

@@ -137,7 +137,7 @@ func (x *Batch) GetCommands() []*Command {
 // A Command is one request to a group.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for Collect and Announce.
+	// Empty for Collect, Announce and Restored.
 	Channel string `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
 	// The gateway's clock, as in a Reading, and its reading at the moment that the operation names.
 	Clock   uint64 `protobuf:"fixed64,2,opt,name=clock" json:"clock,omitempty"`
@@ -169,6 +169,7 @@ type Command struct {
 	//	*Command_AddPart
 	//	*Command_Withdraw
 	//	*Command_ConfirmWithdrawal
+	//	*Command_Restored
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -426,6 +427,15 @@ func (x *Command) GetConfirmWithdrawal() *Withdrawal {
 	return nil
 }
 
+func (x *Command) GetRestored() *Restored {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Restored); ok {
+			return x.Restored
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -511,6 +521,11 @@ type Command_ConfirmWithdrawal struct {
 	ConfirmWithdrawal *Withdrawal `protobuf:"bytes,29,opt,name=confirm_withdrawal,json=confirmWithdrawal,oneof"`
 }
 
+type Command_Restored struct {
+	// Since version 7.
+	Restored *Restored `protobuf:"bytes,40,opt,name=restored,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -551,6 +566,62 @@ func (*Command_Withdraw) isCommand_Op() {}
 
 func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 
+func (*Command_Restored) isCommand_Op() {}
+
+// Restored has every channel leap past the positions that the lost ledger can have used. Only a ledger node gives it.
+type Restored struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The dates of the restore and of the network's founding, in Unix ms.
+	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch" json:"epoch,omitempty"`
+	Founded       uint64 `protobuf:"varint,2,opt,name=founded" json:"founded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restored) Reset() {
+	*x = Restored{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restored) ProtoMessage() {}
+
+func (x *Restored) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restored.ProtoReflect.Descriptor instead.
+func (*Restored) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Restored) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Restored) GetFounded() uint64 {
+	if x != nil {
+		return x.Founded
+	}
+	return 0
+}
+
 // A Segment names what a broadcast puts at one position.
 type Segment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +639,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[2]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +651,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[2]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +664,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Segment) GetBroadcast() uint64 {
@@ -648,7 +719,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +731,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[3]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +744,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lease) GetSegment() *Segment {
@@ -696,7 +767,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +779,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[4]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +792,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Open) GetSegment() *Segment {
@@ -765,7 +836,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +848,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[5]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +861,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Decide) GetSegment() *Segment {
@@ -886,7 +957,7 @@ type AddPart struct {
 
 func (x *AddPart) Reset() {
 	*x = AddPart{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +969,7 @@ func (x *AddPart) String() string {
 func (*AddPart) ProtoMessage() {}
 
 func (x *AddPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +982,7 @@ func (x *AddPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPart.ProtoReflect.Descriptor instead.
 func (*AddPart) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddPart) GetSegment() *Segment {
@@ -969,7 +1040,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1052,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1065,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Withdraw) GetPosition() uint64 {
@@ -1028,7 +1099,7 @@ type Note struct {
 
 func (x *Note) Reset() {
 	*x = Note{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1111,7 @@ func (x *Note) String() string {
 func (*Note) ProtoMessage() {}
 
 func (x *Note) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[8]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1124,7 @@ func (x *Note) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Note.ProtoReflect.Descriptor instead.
 func (*Note) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Note) GetSegment() *Segment {
@@ -1073,7 +1144,7 @@ type Dispute struct {
 
 func (x *Dispute) Reset() {
 	*x = Dispute{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1156,7 @@ func (x *Dispute) String() string {
 func (*Dispute) ProtoMessage() {}
 
 func (x *Dispute) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[9]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1169,7 @@ func (x *Dispute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dispute.ProtoReflect.Descriptor instead.
 func (*Dispute) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Dispute) GetSegment() *Segment {
@@ -1118,7 +1189,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[10]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -1174,7 +1245,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1257,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1270,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1266,7 +1337,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1349,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1362,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1349,7 +1420,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1432,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1445,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1418,7 +1489,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1501,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1514,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1478,7 +1549,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1561,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1574,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1531,7 +1602,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1614,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1627,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1587,7 +1658,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1670,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1683,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bar) GetEnds() uint64 {
@@ -1654,7 +1725,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1737,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1750,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1699,7 +1770,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1782,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1795,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1743,7 +1814,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1826,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1839,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -1784,7 +1855,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1867,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1880,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -1852,7 +1923,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1935,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1948,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Told) GetBroadcast() uint64 {
@@ -1921,7 +1992,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2004,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2017,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2037,7 +2108,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2120,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2133,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -2099,7 +2170,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xe3\t\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xa0\n" +
+	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x19\n" +
@@ -2126,8 +2198,12 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaim\x129\n" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
-	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawalB\x04\n" +
-	"\x02op\"\xd7\x01\n" +
+	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12;\n" +
+	"\brestored\x18( \x01(\v2\x1d.tombola.playlist.v1.RestoredH\x00R\brestoredB\x04\n" +
+	"\x02op\":\n" +
+	"\bRestored\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\afounded\x18\x02 \x01(\x04R\afounded\"\xd7\x01\n" +
 	"\aSegment\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x16\n" +
@@ -2253,96 +2329,98 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
-	(*Segment)(nil),        // 2: tombola.playlist.v1.Segment
-	(*Lease)(nil),          // 3: tombola.playlist.v1.Lease
-	(*Open)(nil),           // 4: tombola.playlist.v1.Open
-	(*Decide)(nil),         // 5: tombola.playlist.v1.Decide
-	(*AddPart)(nil),        // 6: tombola.playlist.v1.AddPart
-	(*Withdraw)(nil),       // 7: tombola.playlist.v1.Withdraw
-	(*Note)(nil),           // 8: tombola.playlist.v1.Note
-	(*Dispute)(nil),        // 9: tombola.playlist.v1.Dispute
-	(*Abort)(nil),          // 10: tombola.playlist.v1.Abort
-	(*Start)(nil),          // 11: tombola.playlist.v1.Start
-	(*Sender)(nil),         // 12: tombola.playlist.v1.Sender
-	(*Switch)(nil),         // 13: tombola.playlist.v1.Switch
-	(*End)(nil),            // 14: tombola.playlist.v1.End
-	(*Skip)(nil),           // 15: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 16: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 17: tombola.playlist.v1.Bar
-	(*Forget)(nil),         // 18: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 19: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 20: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 21: tombola.playlist.v1.Report
-	(*Told)(nil),           // 22: tombola.playlist.v1.Told
-	(*Result)(nil),         // 23: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 24: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 25: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 26: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),     // 27: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),     // 28: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 29: tombola.playlist.v1.Listing
-	(*Part)(nil),           // 30: tombola.playlist.v1.Part
-	(*PartInput)(nil),      // 31: tombola.playlist.v1.PartInput
-	(*Rung)(nil),           // 32: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 33: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 34: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 35: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 36: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 37: tombola.playlist.v1.CommittedParts
+	(*Restored)(nil),       // 2: tombola.playlist.v1.Restored
+	(*Segment)(nil),        // 3: tombola.playlist.v1.Segment
+	(*Lease)(nil),          // 4: tombola.playlist.v1.Lease
+	(*Open)(nil),           // 5: tombola.playlist.v1.Open
+	(*Decide)(nil),         // 6: tombola.playlist.v1.Decide
+	(*AddPart)(nil),        // 7: tombola.playlist.v1.AddPart
+	(*Withdraw)(nil),       // 8: tombola.playlist.v1.Withdraw
+	(*Note)(nil),           // 9: tombola.playlist.v1.Note
+	(*Dispute)(nil),        // 10: tombola.playlist.v1.Dispute
+	(*Abort)(nil),          // 11: tombola.playlist.v1.Abort
+	(*Start)(nil),          // 12: tombola.playlist.v1.Start
+	(*Sender)(nil),         // 13: tombola.playlist.v1.Sender
+	(*Switch)(nil),         // 14: tombola.playlist.v1.Switch
+	(*End)(nil),            // 15: tombola.playlist.v1.End
+	(*Skip)(nil),           // 16: tombola.playlist.v1.Skip
+	(*Leap)(nil),           // 17: tombola.playlist.v1.Leap
+	(*Bar)(nil),            // 18: tombola.playlist.v1.Bar
+	(*Forget)(nil),         // 19: tombola.playlist.v1.Forget
+	(*Collect)(nil),        // 20: tombola.playlist.v1.Collect
+	(*Announce)(nil),       // 21: tombola.playlist.v1.Announce
+	(*Report)(nil),         // 22: tombola.playlist.v1.Report
+	(*Told)(nil),           // 23: tombola.playlist.v1.Told
+	(*Result)(nil),         // 24: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 25: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 26: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 27: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),     // 28: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),     // 29: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 30: tombola.playlist.v1.Listing
+	(*Part)(nil),           // 31: tombola.playlist.v1.Part
+	(*PartInput)(nil),      // 32: tombola.playlist.v1.PartInput
+	(*Rung)(nil),           // 33: tombola.playlist.v1.Rung
+	(*Access)(nil),         // 34: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 35: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 36: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 37: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 38: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	25, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	26, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
-	3,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
-	4,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
-	5,  // 4: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	8,  // 5: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
-	9,  // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	10, // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	11, // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	14, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	15, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	16, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	17, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	18, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	19, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	20, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	21, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	22, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	26, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	6,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
-	7,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	27, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	28, // 22: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	2,  // 23: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 24: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 25: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	29, // 26: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	30, // 27: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	2,  // 28: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	30, // 29: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	31, // 30: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	2,  // 31: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 32: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	2,  // 33: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	32, // 34: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	12, // 35: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	13, // 36: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	33, // 37: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	24, // 38: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	34, // 39: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	35, // 40: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	36, // 41: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	37, // 42: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
+	5,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
+	6,  // 4: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
+	9,  // 5: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
+	10, // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	11, // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	12, // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	15, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	16, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	17, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	18, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	19, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	20, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	21, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	22, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	23, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	27, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	7,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	8,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	28, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	2,  // 22: tombola.playlist.v1.Command.restored:type_name -> tombola.playlist.v1.Restored
+	29, // 23: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	3,  // 24: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 25: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 26: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	30, // 27: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	31, // 28: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	3,  // 29: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	31, // 30: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	32, // 31: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	3,  // 32: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 33: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 34: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	33, // 35: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	13, // 36: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	14, // 37: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	34, // 38: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	25, // 39: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	35, // 40: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	36, // 41: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	37, // 42: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	38, // 43: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2374,6 +2452,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_AddPart)(nil),
 		(*Command_Withdraw)(nil),
 		(*Command_ConfirmWithdrawal)(nil),
+		(*Command_Restored)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2381,7 +2460,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,7 +33,9 @@ type Snapshot struct {
 	UnixMs     uint64  `protobuf:"varint,5,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
 	Outbox     *Outbox `protobuf:"bytes,6,opt,name=outbox" json:"outbox,omitempty"`
 	// In order of name.
-	Channels      []*Channel `protobuf:"bytes,7,rep,name=channels" json:"channels,omitempty"`
+	Channels []*Channel `protobuf:"bytes,7,rep,name=channels" json:"channels,omitempty"`
+	// Since version 7: the last that was applied.
+	Restored      *Restored `protobuf:"bytes,40,opt,name=restored" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Snapshot) GetOutbox() *Outbox {
 func (x *Snapshot) GetChannels() []*Channel {
 	if x != nil {
 		return x.Channels
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRestored() *Restored {
+	if x != nil {
+		return x.Restored
 	}
 	return nil
 }
@@ -1017,7 +1026,7 @@ var File_tombola_playlist_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xf5\x01\n" +
+	"\"tombola/playlist/v1/snapshot.proto\x12\x13tombola.playlist.v1\x1a!tombola/playlist/v1/command.proto\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xb0\x02\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x04R\x03now\x12\x14\n" +
@@ -1026,7 +1035,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"epochBegan\x12\x17\n" +
 	"\aunix_ms\x18\x05 \x01(\x04R\x06unixMs\x123\n" +
 	"\x06outbox\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.OutboxR\x06outbox\x128\n" +
-	"\bchannels\x18\a \x03(\v2\x1c.tombola.playlist.v1.ChannelR\bchannels\"\x9e\x03\n" +
+	"\bchannels\x18\a \x03(\v2\x1c.tombola.playlist.v1.ChannelR\bchannels\x129\n" +
+	"\brestored\x18( \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\x9e\x03\n" +
 	"\x06Outbox\x12<\n" +
 	"\aletters\x18\x01 \x03(\v2\".tombola.playlist.v1.Outbox.LetterR\aletters\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x18\n" +
@@ -1140,43 +1150,45 @@ var file_tombola_playlist_v1_snapshot_proto_goTypes = []any{
 	(*History)(nil),        // 7: tombola.playlist.v1.History
 	(*Outbox_Letter)(nil),  // 8: tombola.playlist.v1.Outbox.Letter
 	(*Outbox_Mention)(nil), // 9: tombola.playlist.v1.Outbox.Mention
-	(*Rung)(nil),           // 10: tombola.playlist.v1.Rung
-	(*Bar)(nil),            // 11: tombola.playlist.v1.Bar
-	(*Reading)(nil),        // 12: tombola.playlist.v1.Reading
-	(*UploadLog)(nil),      // 13: tombola.playlist.v1.UploadLog
-	(*Switch)(nil),         // 14: tombola.playlist.v1.Switch
-	(*Withdrawal)(nil),     // 15: tombola.playlist.v1.Withdrawal
-	(*Entry)(nil),          // 16: tombola.playlist.v1.Entry
-	(*UploadPart)(nil),     // 17: tombola.playlist.v1.UploadPart
-	(*CommittedParts)(nil), // 18: tombola.playlist.v1.CommittedParts
-	(*Notice)(nil),         // 19: tombola.playlist.v1.Notice
+	(*Restored)(nil),       // 10: tombola.playlist.v1.Restored
+	(*Rung)(nil),           // 11: tombola.playlist.v1.Rung
+	(*Bar)(nil),            // 12: tombola.playlist.v1.Bar
+	(*Reading)(nil),        // 13: tombola.playlist.v1.Reading
+	(*UploadLog)(nil),      // 14: tombola.playlist.v1.UploadLog
+	(*Switch)(nil),         // 15: tombola.playlist.v1.Switch
+	(*Withdrawal)(nil),     // 16: tombola.playlist.v1.Withdrawal
+	(*Entry)(nil),          // 17: tombola.playlist.v1.Entry
+	(*UploadPart)(nil),     // 18: tombola.playlist.v1.UploadPart
+	(*CommittedParts)(nil), // 19: tombola.playlist.v1.CommittedParts
+	(*Notice)(nil),         // 20: tombola.playlist.v1.Notice
 }
 var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	1,  // 0: tombola.playlist.v1.Snapshot.outbox:type_name -> tombola.playlist.v1.Outbox
 	2,  // 1: tombola.playlist.v1.Snapshot.channels:type_name -> tombola.playlist.v1.Channel
-	8,  // 2: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
-	9,  // 3: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
-	10, // 4: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
-	6,  // 5: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
-	7,  // 6: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
-	11, // 7: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
-	5,  // 8: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
-	12, // 9: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
-	13, // 10: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
-	14, // 11: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
-	3,  // 12: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
-	4,  // 13: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
-	15, // 14: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	16, // 15: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	12, // 16: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	17, // 17: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	18, // 18: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	19, // 19: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 2: tombola.playlist.v1.Snapshot.restored:type_name -> tombola.playlist.v1.Restored
+	8,  // 3: tombola.playlist.v1.Outbox.letters:type_name -> tombola.playlist.v1.Outbox.Letter
+	9,  // 4: tombola.playlist.v1.Outbox.mentions:type_name -> tombola.playlist.v1.Outbox.Mention
+	11, // 5: tombola.playlist.v1.Channel.ladder:type_name -> tombola.playlist.v1.Rung
+	6,  // 6: tombola.playlist.v1.Channel.debuts:type_name -> tombola.playlist.v1.Debut
+	7,  // 7: tombola.playlist.v1.Channel.usage:type_name -> tombola.playlist.v1.History
+	12, // 8: tombola.playlist.v1.Channel.bar:type_name -> tombola.playlist.v1.Bar
+	5,  // 9: tombola.playlist.v1.Channel.pending:type_name -> tombola.playlist.v1.Slot
+	13, // 10: tombola.playlist.v1.Channel.sender_connected:type_name -> tombola.playlist.v1.Reading
+	14, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
+	15, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
+	3,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
+	4,  // 14: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	16, // 15: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	17, // 16: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	13, // 17: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	18, // 18: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	19, // 19: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	20, // 20: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
