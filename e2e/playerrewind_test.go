@@ -127,6 +127,8 @@ func (n *network) storePastBroadcast(name string, segments int) (id string) {
 	require.NoError(t, err)
 	store, err := recording.Open(n.Recordings(), recording.Credentials{})
 	require.NoError(t, err)
+	_, err = store.Claim(bounded(t), n.Network.Key)
+	require.NoError(t, err)
 	video, err := os.ReadFile(samples.Encode(t, "bars.ts", "-f lavfi -i smptebars=s=320x180:r=10 -t 2 -c:v libx264 -bf 0 -pix_fmt yuv420p"))
 	require.NoError(t, err)
 	signers := prooftest.NewSigners()

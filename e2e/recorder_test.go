@@ -10,21 +10,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/recording"
 )
 
 func TestARecorderStartsOnlyWithTheRightStoreOrInItsOutage(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Recorders: 2})
 	require.NoError(t, cluster.Start(bounded(t), n.Recorders[0]))
-	second := n.Recorders[1]
+	second, other := n.Recorders[1], t.TempDir()
+	otherStore, err := recording.Open(other, recording.Credentials{})
+	require.NoError(t, err)
+	_, err = otherStore.Claim(bounded(t), n.Network.Key)
+	require.NoError(t, err)
 	for store, cause := range map[string]string{
-		filepath.Join(t.TempDir(), "typo"): `recorder.store .*typo: .*create the folder`,
+		filepath.Join(t.TempDir(), "typo"): `recorder.store .*typo: .*folder is missing.*no recorder has used this location`,
 		"s3://bucket":                      `recorder.store: .*needs access_key`,
-		t.TempDir():                        `recorder "recorder-1" has another store`,
+		t.TempDir():                        `no recorder has used this location`,
+		other:                              `the network has another store`,
 	} {
 		second.Settings["store"] = store
 		require.NoError(t, second.WriteConfig())
-		tombola(t, "recorder", "--config", second.ConfigFile()).fails(1, strings.ReplaceAll(cause, `"`, `\\?"`))
+		tombola(t, "recorder", "--config", second.ConfigFile()).fails(1, cause)
 	}
 	delete(second.Settings, "store")
 	require.NoError(t, second.WriteConfig())

@@ -27,6 +27,9 @@ func (h *Host) readRecordings(ctx context.Context) error {
 	}
 	h.awaitRecorders(ctx)
 	store, err := recording.Open(h.store.location, h.store.key)
+	if err == nil {
+		_, err = store.Claim(ctx, h.Cluster.Network.Key)
+	}
 	if err != nil {
 		return err
 	}

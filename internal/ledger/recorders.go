@@ -2,10 +2,13 @@ package ledger
 
 import (
 	"context"
+	"log/slog"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -14,18 +17,43 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 		return nil, err
 	}
 	recorder := peerOf(ctx).Name
-	err := s.roster.Hear(recorder, r)
+	err := s.roster.Hear(recorder, r, s.machine.RecordingStore())
 	if err == nil {
-		err = s.groupsServe()
+		err = s.mayFeed()
 	}
 	if err != nil {
 		return nil, err
 	}
+	s.noteStore(ctx, r.Recorder)
 	reply := &pb.FollowResponse{Leading: s.node.Status(moneyGroup).Leading, Clock: uint64(s.playlists.MeanClock()), Silent: roster.Silent(s.roster.Recorders())}
 	if r.WantsFeed {
 		reply.Feed, err = s.roster.Feed(recorder, s.machine, s.playlists)
 	}
 	return reply, err
+}
+
+// mayFeed lets a leader whose archive waits give the feed, since it goes on listing.
+func (s *service) mayFeed() error {
+	leads := s.node.Status(moneyGroup).Leading
+	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
+		if status := s.node.Status(g); !status.Serving || status.Stalled && !leads {
+			return s.groupsServe()
+		}
+	}
+	return nil
+}
+
+// noteStore has the money group keep a recorder's. If that fails, the recorder's next call leads here again.
+func (s *service) noteStore(ctx context.Context, r *pb.Recorder) {
+	if !s.node.Status(moneyGroup).Leading || !s.machine.WouldNoteStore(r.StoreId, r.Store) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, roster.CallEvery)
+	defer cancel()
+	store := &moneyv1.RecordingStore{Id: r.StoreId, Locations: []string{r.Store}}
+	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_NoteRecordingStore{NoteRecordingStore: store}}); err != nil {
+		slog.Debug("the recorders' store was not noted", "error", err)
+	}
 }
 
 func (s *service) ListRecorders(ctx context.Context, _ *pb.ListRecordersRequest) (*pb.ListRecordersResponse, error) {

@@ -53,14 +53,18 @@ type channel struct {
 	othersAdvanced time.Time
 
 	// tip is that of the newest recording, as of tipRead, which is zero unless it was read from the store or written to it.
-	tip       recording.Tip
-	tipRead   time.Time
+	tip     recording.Tip
+	tipRead time.Time
+	// tipTaken is when it became known here.
+	tipTaken  time.Time
 	announced announcedGaps
 
 	writing   bool
 	nextWrite time.Time
 	// failures counts the writes that have failed in a row.
 	failures int
+	// packSegments bounds the next pack.
+	packSegments int
 
 	repairing  bool
 	nextRepair time.Time
@@ -105,10 +109,18 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		if from := proof.Position(change.From); from > c.next.Position {
 			c.seenFrom = from
 		}
-		c.next.Position = max(c.next.Position, proof.Position(change.From)+proof.Position(len(change.Entries)))
+		c.next.Position = max(c.next.Position, endOf(&change))
 		c.recordedSince, c.turnedOff = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil)
 	}
 	return added, nil
+}
+
+// endOf returns the position after a change's entries, which skip those that a broadcast leapt over.
+func endOf(change *playlistv1.Change) proof.Position {
+	if n := len(change.Entries); n > 0 {
+		return proof.Position(change.Entries[n-1].Position + 1)
+	}
+	return proof.Position(change.From)
 }
 
 func (c *channel) find(cursor recording.Cursor) (index int, found bool) {
@@ -144,12 +156,16 @@ func (c *channel) advance(stored recording.Cursor) {
 	c.drop(n)
 }
 
-// setTip takes a tip that was the newest at that time, or later.
-func (c *channel) setTip(tip recording.Tip, asOf time.Time) {
+// setTip takes a tip that was the newest when it was asked for, or later, unless it is a late answer that another has overtaken.
+// So the tip goes back only if the store has, as one does that is restored from its backup.
+func (c *channel) setTip(tip recording.Tip, asked time.Time) {
+	if c.tip.After(tip.Numbers()) && !asked.After(c.tipTaken) {
+		return
+	}
 	if tip.After(c.tip.Numbers()) {
 		c.nextRepair = time.Time{}
 	}
-	if c.tip, c.tipRead = tip, asOf; tip.Head != nil {
+	if c.tip, c.tipRead, c.tipTaken = tip, asked, time.Now(); tip.Head != nil {
 		c.advance(tip.Next)
 	}
 }

@@ -69,15 +69,15 @@ func (w *world) checkBlobs(reader recording.Reader, r recorded, wanted func(reco
 	}
 	for _, e := range r.entries {
 		check(e.Proof())
-		for _, rung := range ladder {
-			check(e.Rendition(rung.Name))
+		for _, rendition := range e.Listing.Renditions {
+			check(e.Rendition(rendition.Name))
 		}
 	}
 }
 
 // recordings reads a channel's from the store alone, oldest first.
 func (w *world) recordings(name string) (all []recorded) {
-	store := &recording.Store{Bucket: w.store.bucket}
+	store := w.store.direct()
 	for ref, err := range store.Recordings(context.Background(), refOf(name, 0).Channel) {
 		require.NoError(w.t, err)
 		all = slices.Insert(all, 0, w.read(store, ref))

@@ -1,8 +1,8 @@
 package recorder
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -26,8 +26,9 @@ const (
 // A Follower calls every ledger node, so that each knows all recorders, and takes the feed from one.
 type Follower struct {
 	Recorder *Recorder
-	// These are told to the nodes. An empty StoreID is learnt from the first feed.
-	LinkAddress, Store, StoreID string
+	// These are told to the nodes.
+	LinkAddress string
+	Store       *StoreClaim
 	// Nodes returns their addresses, in an order that all recorders share.
 	Nodes func() []string
 	Call  func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error)
@@ -52,7 +53,7 @@ type answer struct {
 	clock   uint64
 }
 
-// Run follows until ctx ends. It fails if the recorder's key is refused, or at the start if its store is not that of the others.
+// Run follows until ctx ends. It fails if the recorder's key is refused, or at the start if its store is not the network's.
 func (f *Follower) Run(ctx context.Context) error {
 	f.answers, f.others = map[string]answer{}, map[string]heardRecorder{}
 	calls, ctx := errgroup.WithContext(ctx)
@@ -78,10 +79,10 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 		if delete(f.answers, node); err == nil {
 			f.answers[node] = answer{time.Now(), reply.Leading, reply.Clock}
 		}
-		starting := !f.everFed
 		f.mu.Unlock()
-		switch code := connect.CodeOf(err); {
-		case code == connect.CodePermissionDenied, code == connect.CodeFailedPrecondition && starting:
+		switch {
+		case ctx.Err() != nil:
+		case connect.CodeOf(err) == connect.CodePermissionDenied, errors.As(err, new(wrongStoreError)):
 			return err
 		case err != nil:
 			slog.Debug("a ledger node gave no feed", "node", node, "error", err)
@@ -92,8 +93,10 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 
 func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, error) {
 	request := &v1.FollowRequest{Recorder: f.Recorder.Describe()}
+	storeID := f.Store.told()
+	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store.Location, storeID
 	f.mu.Lock()
-	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store, f.StoreID
+	starting := !f.everFed
 	request.Silent = f.silent()
 	request.WantsFeed = f.source() == node
 	request.HasProgress = request.WantsFeed || !f.answers[node].leading
@@ -101,27 +104,47 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	if request.HasProgress {
 		request.Progress = f.Recorder.Progress()
 	}
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	limited, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	asked := time.Now()
-	reply, err := f.Call(ctx, node, request)
+	reply, err := f.Call(limited, node, request)
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition && starting {
+		if err := f.Store.refused(ctx, storeID, err); err != nil {
+			return nil, wrongStoreError{err}
+		}
+	}
 	if f.note(reply); err != nil || reply.Feed == nil {
 		return reply, err
 	}
-	f.Fed(reply.Feed)
-	return reply, f.Recorder.Apply(reply.Feed, asked)
+	return reply, f.takeFeed(ctx, reply.Feed, asked)
+}
+
+// A wrongStoreError ends a recorder that is starting.
+type wrongStoreError struct{ error }
+
+func (f *Follower) takeFeed(ctx context.Context, feed *v1.Feed, asked time.Time) error {
+	self := slices.IndexFunc(feed.Recorders, func(r *v1.Recorder) bool { return r.Name == f.Recorder.Identity.Certificate.Name })
+	storeID := feed.Recorders[self].StoreId
+	if err := f.Store.settle(ctx, storeID); err != nil {
+		return wrongStoreError{err}
+	}
+	if storeID == "" {
+		return nil // The ledger has yet to accept the new label.
+	}
+	f.mu.Lock()
+	f.everFed = true
+	f.mu.Unlock()
+	f.Fed(feed)
+	return f.Recorder.Apply(feed, asked)
 }
 
 // note takes what a reply, which may be nil, says of recorders.
 func (f *Follower) note(reply *v1.FollowResponse) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.everFed = f.everFed || reply.GetFeed() != nil
 	for _, r := range slices.Concat(reply.GetSilent(), reply.GetFeed().GetRecorders()) {
 		heard := time.Now().Add(-time.Duration(r.SilentMs) * time.Millisecond)
-		if r.Name == f.Recorder.Identity.Certificate.Name {
-			f.StoreID = cmp.Or(f.StoreID, r.StoreId)
-		} else if heard.After(f.others[r.Name].at) {
+		if r.Name != f.Recorder.Identity.Certificate.Name && heard.After(f.others[r.Name].at) {
 			f.others[r.Name] = heardRecorder{r, heard}
 		}
 	}

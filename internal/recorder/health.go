@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/recording"
 )
 
 const (
@@ -80,6 +81,7 @@ func (r *Recorder) Describe() *v1.Recorder {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := &v1.Recorder{StoreIsFolder: r.Store.Folder != "", LostLately: r.health.lostLately()}
+	unfetched := time.Since(r.fed)
 	for _, c := range r.channels {
 		if c.owned {
 			state.Channels++
@@ -88,9 +90,12 @@ func (r *Recorder) Describe() *v1.Recorder {
 			state.StoreFailure = r.health.store.cause
 		}
 		for _, seg := range c.queue {
-			if seg.place == onDisk {
+			switch {
+			case seg.place == atGateways:
+				unfetched = max(unfetched, time.Since(seg.since))
+			case seg.place == onDisk:
 				state.SpooledBytes += uint64(seg.bytes())
-			} else if seg.place == inMemory && time.Now().After(seg.overdue) {
+			case seg.place == inMemory && time.Now().After(seg.overdue):
 				state.DiskFailure = r.health.disk.cause
 			}
 		}
@@ -98,6 +103,7 @@ func (r *Recorder) Describe() *v1.Recorder {
 			state.BehindMs = max(state.BehindMs, uint64(time.Since(c.queue[0].since).Milliseconds()))
 		}
 	}
+	state.UnfetchedMs = uint64(min(unfetched, recording.LongestWait).Milliseconds())
 	ownedChannels.Set(float64(state.Channels))
 	behindSeconds.Set(float64(state.BehindMs) / 1000)
 	spoolBytes.Set(float64(state.SpooledBytes))

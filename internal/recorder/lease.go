@@ -1,7 +1,6 @@
 package recorder
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -68,10 +67,9 @@ func (c *channel) isWhole(head *recording.Head) bool {
 		return false
 	}
 	if i, _ := c.find(head.Next); i < len(c.queue) {
-		withNextSegment := planPack(head, c.queue[i:i+1], new(view), math.MaxInt64)
+		withNextSegment := planPack(head, c.queue[i:i+1], new(view), 1)
 		return withNextSegment.ends && len(withNextSegment.steps) == 0
 	}
 	// The feed has named nothing more to record. But it may have begun later than the head ends.
-	feedBegan := recording.Cursor{RestoreEpoch: c.next.RestoreEpoch, Position: c.seenFrom}
-	return !c.othersMayFill(head.Next, feedBegan)
+	return !c.othersMayFill(head.Next, c.feedBegan())
 }

@@ -31,11 +31,15 @@ type plan struct {
 	steps        []step
 	// bytes is about the size of the steps' blobs, and spooledBytes of those that are on the disk.
 	bytes, spooledBytes int64
+	// segments counts the steps that have blobs, and full says that another had to be left for the next pack.
+	segments int
+	full     bool
 
 	// The rest is the recording's state after the steps.
 	next       recording.Cursor
 	lastListed playlist.Time
 	durationMs uint64
+	tracks     recording.Tracks
 }
 
 // A step is one entry of a plan.
@@ -51,11 +55,11 @@ type step struct {
 func (p *plan) empty() bool { return len(p.steps) == 0 && !p.ends }
 
 // planPack plans the pack that follows a head, which is nil if the channel has no recording. No segment is before the head's end.
-func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *plan {
+func planPack(head *recording.Head, queue []*segment, v *view, maxSegments int) *plan {
 	p := new(plan)
 	switch {
 	case head != nil && !head.Closed():
-		p.private, p.next, p.lastListed, p.durationMs = head.Private, head.Next, head.LastListed, head.DurationMs
+		p = planAfter(head)
 	case len(queue) == 0, v.othersMayFill(nextOf(head), queue[0].cursor()):
 		return p
 	default:
@@ -65,16 +69,27 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxBytes int64) *
 		p.end(v.next, v.recordedSince, v)
 	}
 	for _, seg := range queue {
-		if p.bytes >= maxBytes || p.mustWaitAt(seg, v) {
+		p.full = p.bytes >= maxPackBytes || p.segments >= maxSegments
+		if p.full || p.mustWaitAt(seg, v) || !p.take(seg, v) {
 			break
 		}
-		if !p.goesOnWith(seg) {
-			p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
-			break
-		}
-		p.add(seg)
 	}
 	return p
+}
+
+// planAfter returns one with no steps yet, for an open recording.
+func planAfter(head *recording.Head) *plan {
+	return &plan{private: head.Private, next: head.Next, lastListed: head.LastListed, durationMs: head.DurationMs, tracks: head.Tracks}
+}
+
+// take adds a segment, or else ends the recording before it.
+func (p *plan) take(seg *segment, v *view) (added bool) {
+	if !p.goesOnWith(seg) {
+		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
+		return false
+	}
+	p.add(seg)
+	return true
 }
 
 func nextOf(head *recording.Head) (next recording.Cursor) {
@@ -134,22 +149,25 @@ func (p *plan) add(seg *segment) {
 	case seg.entry.Gap():
 		entry.Gap = proof.GapListed
 	case seg.place == onDisk:
-		p.bytes, p.spooledBytes = p.bytes+seg.bytes(), p.spooledBytes+seg.bytes()
+		p.spooledBytes += seg.bytes()
+		fallthrough
 	default:
-		p.bytes += seg.bytes()
+		p.bytes, p.segments = p.bytes+seg.bytes(), p.segments+1
 	}
 	p.append(step{entry, seg.at, seg, seg.blobs})
 }
 
 func (p *plan) append(s step) {
 	p.steps = append(p.steps, s)
+	p.tracks, _ = p.tracks.Then(s.segment.tracks(), s.entry.Discontinuity)
 	p.next, p.lastListed, p.durationMs = s.entry.Next(), s.listed, p.durationMs+uint64(s.entry.DurationMs)
 }
 
 // goesOnWith reports whether a segment belongs to the plan's recording.
 func (p *plan) goesOnWith(seg *segment) bool {
+	_, sameTracks := p.tracks.Then(seg.tracks(), seg.entry.Discontinuity || p.next != seg.cursor())
 	switch {
-	case !seg.entry.Gap() && seg.entry.Private != p.private:
+	case !sameTracks, !seg.entry.Gap() && seg.entry.Private != p.private:
 		return false
 	case p.durationMs >= uint64(longestRecording.Milliseconds()):
 		return false

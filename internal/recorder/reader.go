@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"slices"
 	"time"
 
@@ -25,11 +24,11 @@ func (r *Recorder) Head(ctx context.Context, ref recording.Ref) (*recording.Head
 	if err != nil {
 		return nil, err
 	}
-	steps := r.unstored(tip)
-	if tip.Closed() || len(steps)+len(r.pendingWithdrawals(ref.Channel)) == 0 {
+	p := r.unstored(tip)
+	if tip.Closed() || len(p.steps)+len(r.pendingWithdrawals(ref.Channel)) == 0 {
 		return tip.Head, nil
 	}
-	return r.sign(tip.Preview(), steps, false).Head, nil
+	return r.sign(tip.Preview(), p).Head, nil
 }
 
 // storedTip asks the store, unless this recorder has written the recording's newest pack lately, or the store does not answer.
@@ -55,16 +54,22 @@ func (r *Recorder) storedTip(ctx context.Context, ref recording.Ref) (recording.
 }
 
 // unstored returns the entries that are sure to come next in a recording, whichever recorder stores them.
-func (r *Recorder) unstored(tip recording.Tip) []step {
+func (r *Recorder) unstored(tip recording.Tip) *plan {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c := r.channels[tip.Ref.Channel]
+	c, p := r.channels[tip.Ref.Channel], planAfter(tip.Head)
 	if c == nil || !isOpen(tip) {
-		return nil
+		return p
 	}
 	from, _ := c.find(tip.Next)
-	// With no view, nothing is given up as lost.
-	return planPack(tip.Head, c.queue[from:], new(view), math.MaxInt64).steps
+	for _, seg := range c.queue[from:] {
+		// With no view, nothing is given up as lost.
+		if p.mustWaitAt(seg, new(view)) || !p.take(seg, new(view)) {
+			break
+		}
+	}
+	p.ends = false // Only the store says that a recording is ready.
+	return p
 }
 
 // Page implements recording.Reader.

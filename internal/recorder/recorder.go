@@ -94,7 +94,7 @@ func New(parts Parts) (*Recorder, error) {
 	}
 	r.life, r.end = context.WithCancel(context.Background())
 	r.Library = library.New(r.Store, r, r.Ledger, r.Network, r.Identity)
-	r.Store.OnDelete = r.learnTip
+	r.Store.EndOf, r.Store.OnDelete = r.listedEnd, r.learnTip
 	spooled, err := readSpool(parts.Spool)
 	for _, seg := range spooled {
 		r.channel(seg.channel).insert(seg)
@@ -106,7 +106,9 @@ func New(parts Parts) (*Recorder, error) {
 // channel begins to follow one, if need be. It needs r.mu.
 func (r *Recorder) channel(name recording.Channel) *channel {
 	if r.channels[name] == nil {
-		r.channels[name] = &channel{Channel: name, othersAdvanced: time.Now(), withdrawals: withdrawals{known: map[recording.Withdrawal]bool{}}}
+		r.channels[name] = &channel{
+			Channel: name, othersAdvanced: time.Now(), packSegments: firstPackSegments, withdrawals: withdrawals{known: map[recording.Withdrawal]bool{}},
+		}
 	}
 	return r.channels[name]
 }
@@ -135,6 +137,9 @@ func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 		if c.owned {
 			for _, seg := range c.queue {
 				seg.fetchNow()
+			}
+			if c.failures == 0 && c.nextIsDue() {
+				c.nextWrite = time.Time{}
 			}
 		}
 	}

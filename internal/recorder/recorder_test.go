@@ -48,9 +48,9 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 			}
 		})
 		w.store.mu.Lock()
-		reads := w.store.reads
+		reads, uploads := w.store.reads, w.store.uploads
 		w.store.mu.Unlock()
-		require.Less(t, reads, 3*41+5, "recorders only sweep the store, twice a minute each")
+		require.Less(t, reads, 2*(3*41+5)+3*uploads, "recorders only check each write, and sweep the store twice a minute each")
 		w.requireWhole("a")
 		time.Sleep(2 * time.Minute)
 		for _, n := range w.nodes {

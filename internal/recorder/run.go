@@ -2,7 +2,6 @@ package recorder
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -31,19 +30,14 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// claimLimit is short, since the gateways go on dropping segments while a recorder starts.
-const claimLimit = 5 * time.Second
-
 // A process is a recorder with its links to the network.
 type process struct {
 	*Recorder
 	config   Config
 	ledger   *client.Client
 	gateways *segmentstore.Store
-	// storeID is empty if the store did not answer at the start, and storeSilence then says how.
-	storeID      string
-	storeSilence error
-	revoked      atomic.Pointer[[]*v1.Holder]
+	claim    *StoreClaim
+	revoked  atomic.Pointer[[]*v1.Holder]
 }
 
 // Run records until ctx ends.
@@ -68,7 +62,6 @@ func Run(ctx context.Context, config Config) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { p.Run(ctx); return nil })
 	tasks.Go(func() error { return p.gateways.Run(ctx) })
-	tasks.Go(func() error { return p.giveUpOnUnknownStore(ctx) })
 	tasks.Go(func() error { return p.follow(ctx) })
 	// Half of the cores are left for recording.
 	p.Library.Thumbnails = library.Thumbnails{Maker: thumbnail.NewMaker(new(engine.Thumbnailer), max(runtime.GOMAXPROCS(0)/2, 1)), Fetch: p.gateways.FetchFrom}
@@ -101,7 +94,8 @@ func open(ctx context.Context, config Config) (*process, error) {
 	}
 	started := time.Now()
 	p := &process{config: config, ledger: client.New(network, id)}
-	if err := p.claim(ctx, store, network.Key); err != nil {
+	p.claim = &StoreClaim{Store: store, Network: network.Key, Location: config.Store, File: filepath.Join(config.Dir, "store.json")}
+	if err := p.claim.Open(ctx); err != nil {
 		return nil, err
 	}
 	p.gateways = segmentstore.New(segmentstore.Config{Identity: id, Network: network.Key, Awake: func() time.Duration { return time.Since(started) }})
@@ -119,35 +113,13 @@ func open(ctx context.Context, config Config) (*process, error) {
 	return p, nil
 }
 
-// claim fails if the store refuses. One that only does not answer may be in an outage, which giveUpOnUnknownStore decides.
-func (p *process) claim(ctx context.Context, store *recording.Store, network proof.Key) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, claimLimit)
-	defer cancel()
-	if p.storeID, err = store.Claim(ctx, network); err == nil {
-		return nil
-	}
-	p.storeSilence = fmt.Errorf("recorder.store %s: %w", p.config.Store, err)
-	if _, refused := errors.AsType[recording.MisconfiguredError](err); refused {
-		return p.storeSilence
-	}
-	return nil
-}
-
-// giveUpOnUnknownStore fails unless the ledger gives a feed, which it does only if some recorder has used a store by this name.
-func (p *process) giveUpOnUnknownStore(ctx context.Context) error {
-	if p.storeSilence != nil && pace.Sleep(ctx, claimLimit) && p.Fed() != nil {
-		return p.storeSilence
-	}
-	return nil
-}
-
 func (p *process) follow(ctx context.Context) error {
 	ready := sync.OnceFunc(func() {
 		slog.Info("recorder is serving", "name", p.Identity.Certificate.Name, "store", p.config.Store, "memory_mb", p.config.MemoryMB)
 		p.config.Ready()
 	})
 	follower := &Follower{
-		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, Store: p.config.Store, StoreID: p.storeID, Nodes: p.ledger.Nodes,
+		Recorder: p.Recorder, LinkAddress: p.config.AdvertiseLink, Store: p.claim, Nodes: p.ledger.Nodes,
 		Call: func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error) {
 			return p.ledger.RecordersAt(node).Follow(ctx, r)
 		},

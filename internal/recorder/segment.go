@@ -82,6 +82,13 @@ type segment struct {
 	blobs map[proof.Hash][]byte
 }
 
+func (seg *segment) tracks() recording.Tracks {
+	if seg == nil {
+		return 0
+	}
+	return recording.TracksOf(seg.entry.Renditions, seg.ladder)
+}
+
 // segmentsOf returns the entries of a change that are to be recorded. next is the position that the feed had been asked for.
 func segmentsOf(feed *v1.ChannelFeed, change *playlistv1.Change, next recording.Cursor) (segments []*segment) {
 	entries, where := change.Entries, atGateways
@@ -118,8 +125,6 @@ func listedOf(feed *v1.ChannelFeed, change *playlistv1.Change, epoch uint64, m *
 		// After a restore, broadcasts are numbered from its epoch on.
 		mayPredateRestore: epoch != 0 && (change.Broadcast < epoch || m.Position < feed.BroadcastStart),
 	}
-	skipped := func(name string) bool { return len(feed.Renditions) > 0 && !slices.Contains(feed.Renditions, name) }
-	l.ladder = slices.DeleteFunc(l.ladder, func(p proof.Profile) bool { return skipped(p.Name) })
-	l.entry.Renditions = slices.DeleteFunc(l.entry.Renditions, func(r playlist.Rendition) bool { return skipped(r.Name) })
+	l.entry.Renditions, l.ladder = recording.Kept(l.entry.Listing, l.ladder, feed.Renditions)
 	return l, at >= recordedSince
 }

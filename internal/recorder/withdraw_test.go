@@ -83,10 +83,7 @@ func TestAWithdrawalShowsInALiveRecordingWithinTwoSeconds(t *testing.T) {
 
 // storeClip writes a ready clip of one entry of channel "a", as of now.
 func (w *world) storeClip(number uint32, entry recording.Entry) recording.Ref {
-	store, blobs := &recording.Store{Bucket: w.store.bucket}, map[proof.Hash][]byte{}
-	store.Create = func(ctx context.Context, key string, parts [][]byte) error {
-		return store.Bucket.WriteAll(ctx, key, slices.Concat(parts...), nil)
-	}
+	store, blobs := w.store.direct(), map[proof.Hash][]byte{}
 	copyBlob := func(b recording.Blob, _ bool) {
 		body, err := store.Open(w.t.Context(), refOf("a", 1), b)
 		require.NoError(w.t, err)
@@ -124,7 +121,7 @@ func TestAWithdrawalReachesTheOldestOfManyClipsAndHoldsUpNoRecording(t *testing.
 			assert.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn, "the stored recording waits for the clips")
 		})
 		time.Sleep(6 * time.Minute)
-		clip := w.read(&recording.Store{Bucket: w.store.bucket}, oldest)
+		clip := w.read(w.store.direct(), oldest)
 		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, clip.Manifest.Withdrawn, "the oldest clip still has the wrong video")
 		for _, n := range w.nodes {
 			require.Empty(t, n.Progress(), "the channel is forgotten")
@@ -159,7 +156,7 @@ func TestAVerdictHoursLateReachesAnOlderRecordingAndItsClip(t *testing.T) {
 		want := []proof.Withdrawn{{Entry: 3, Rendition: "720p"}, {Entry: 5, Rendition: "720p"}}
 		require.ElementsMatch(t, want, w.recordings("a")[0].Manifest.Withdrawn)
 		require.Empty(t, w.recordings("a")[1].Manifest.Withdrawn)
-		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, w.read(&recording.Store{Bucket: w.store.bucket}, clip).Manifest.Withdrawn)
+		require.Equal(t, []proof.Withdrawn{{Rendition: "720p"}}, w.read(w.store.direct(), clip).Manifest.Withdrawn)
 		for _, n := range w.nodes {
 			require.False(t, n.Progress()[0].HasWithdrawals, "they are done, and are not begun again")
 		}

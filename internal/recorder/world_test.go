@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	recordingv1 "github.com/tombola-live/tombola/api/tombola/recording/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -53,6 +54,7 @@ type world struct {
 	leaderEntries int
 	ready         map[string]int
 	gaps          map[string][]int
+	deletions     map[recording.Ref]deletion
 }
 
 const (
@@ -68,6 +70,12 @@ var ladder = []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height:
 type channel struct {
 	settings *v1.RecordingSettings
 	private  bool
+	// ladder and codecs are the broadcast's. late names a rung that is left out of its listings.
+	ladder       []proof.Profile
+	codecs, late string
+	// These are for the next broadcast.
+	nextLadder []proof.Profile
+	nextCodecs string
 	// playlist has this epoch's entries, and history those of all epochs that should be recorded.
 	playlist       []playlist.Entry
 	history        []listing
@@ -85,9 +93,11 @@ type listing struct {
 }
 
 func newWorld(t *testing.T, recorders int) *world {
+	network := proof.NewSigner()
 	w := &world{
-		t: t, network: proof.NewSigner(), store: newFlakyStore(), born: time.Now().Add(-time.Hour),
+		t: t, network: network, store: newFlakyStore(network.Key()), born: time.Now().Add(-time.Hour),
 		channels: map[string]*channel{}, runs: map[string]*run{}, ready: map[string]int{}, gaps: map[string][]int{},
+		deletions: map[recording.Ref]deletion{},
 	}
 	w.startLedger()
 	for i := range recorders {
@@ -150,7 +160,10 @@ func (w *world) restore(back time.Duration) {
 // channel needs w.mu.
 func (w *world) channel(name string) *channel {
 	if w.channels[name] == nil {
-		w.channels[name] = &channel{settings: &v1.RecordingSettings{Automatic: new(true)}, blobs: map[proof.Hash][]byte{}}
+		w.channels[name] = &channel{
+			settings: &v1.RecordingSettings{Automatic: new(true)}, blobs: map[proof.Hash][]byte{},
+			ladder: ladder, nextLadder: ladder, codecs: withSound, nextCodecs: withSound,
+		}
 	}
 	return w.channels[name]
 }
@@ -172,6 +185,7 @@ func (w *world) broadcast(name string, length time.Duration) {
 	w.with(func() {
 		c := w.channel(name)
 		c.broadcast, c.broadcastStart = max(c.broadcast+1, w.epoch), proof.Position(len(c.playlist))
+		c.ladder, c.codecs = c.nextLadder, c.nextCodecs
 	})
 	for range length / (segmentMs * time.Millisecond) {
 		time.Sleep(segmentMs * time.Millisecond)
@@ -194,10 +208,15 @@ func (w *world) list(name string) {
 	}
 	if e.Position%17 != 16 {
 		e.Proof, _ = blob("proof")
-		for _, rung := range ladder {
+		for _, rung := range c.ladder {
+			if rung.Name == c.late {
+				continue
+			}
 			hash, size := blob(rung.Name)
 			id := playlist.ResultIDOf(&proof.Receipt{Output: hash})
-			e.Renditions = append(e.Renditions, playlist.Rendition{Name: rung.Name, Hash: hash, Bytes: size, ResultID: id, PartResultIDs: string(partOf(id))})
+			e.Renditions = append(e.Renditions, playlist.Rendition{
+				Name: rung.Name, Hash: hash, Bytes: size, Width: rung.Height, Height: rung.Height, Codecs: c.codecs, ResultID: id, PartResultIDs: string(partOf(id)),
+			})
 		}
 	}
 	if c.playlist = append(c.playlist, e); c.settings.GetAutomatic() {
@@ -244,7 +263,7 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	c := w.channel(name)
-	change := &playlistv1.Change{Ladder: playlist.LadderProto(ladder), Broadcast: c.broadcast}
+	change := &playlistv1.Change{Ladder: playlist.LadderProto(c.ladder), Broadcast: c.broadcast}
 	for _, e := range w.kept(c) {
 		if e.Position >= next {
 			change.Entries = append(change.Entries, playlist.EntryProto(&e))
@@ -307,7 +326,8 @@ func (n *node) start() {
 		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)
-	follower := &recorder.Follower{Recorder: r.Recorder, StoreID: "the store", Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
+	claim := &recorder.StoreClaim{Store: r.Store, Network: r.Network, Location: "the store", File: filepath.Join(n.disk, "store.json")}
+	follower := &recorder.Follower{Recorder: r.Recorder, Store: claim, Nodes: func() []string { return []string{"0", "1", "2"} }, Call: r.call, Fed: func(*v1.Feed) {}}
 	tasks.Go(func() { r.Run(ctx) })
 	tasks.Go(func() { assert.NoError(n.w.t, follower.Run(ctx)) })
 	n.run = r
@@ -376,7 +396,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 		return nil, errDown
 	}
 	name := r.Identity.Certificate.Name
-	err := node.Hear(name, request)
+	err := node.Hear(name, request, &moneyv1.RecordingStore{Id: w.store.label.ID, Locations: []string{"the store"}})
 	reply.Silent = roster.Silent(node.Recorders())
 	if err == nil && request.WantsFeed {
 		reply.Feed, err = node.Feed(name, w, w)

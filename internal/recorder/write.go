@@ -13,18 +13,19 @@ import (
 const (
 	// packInterval is the least time between a channel's packs, unless one was full. Up to packJitter more spreads the channels out.
 	packInterval, packJitter = 10 * time.Second, 500 * time.Millisecond
-	// storeLimit ends a try at a store that does not answer.
+	// storeLimit ends a write that the store does not finish.
 	storeLimit = time.Minute
-	// A tip that is older than tipLife is read again, since its recording may have been deleted, and the next pack's name be free.
+	// A backlog's packs must fit in that, on a line that other channels share. So their length halves after a failure,
+	// grows by a segment after a success, and doubles after one within quickWrite.
+	firstPackSegments, quickWrite = 15, storeLimit / 16
+	// A tip that is older than tipLife is read again, since its recording may have been deleted.
 	tipLife = 2 * packInterval
 )
 
 // write takes a channel's turn at the store, and sets the time of the next.
 func (r *Recorder) write(c *channel) {
-	ctx, cancel := context.WithTimeout(r.life, storeLimit)
-	defer cancel()
 	began := time.Now()
-	pause, err := r.storeNextPack(ctx, c)
+	pause, err := r.storeNextPack(r.life, c)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.writing, r.writes = false, r.writes-1
@@ -33,7 +34,7 @@ func (r *Recorder) write(c *channel) {
 		return
 	}
 	c.nextWrite = time.Now().Add(min(retryEvery<<min(c.failures, 4), packInterval) + rand.N(packJitter))
-	c.failures++
+	c.failures, c.packSegments = c.failures+1, max(min(c.packSegments, len(c.queue))/2, 1)
 	if errors.Is(err, recording.ErrExists) {
 		c.othersAdvanced = time.Now()
 		collisions.Inc()
@@ -50,12 +51,8 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 		return 0, err
 	}
 	r.mu.Lock()
-	maxBytes := int64(maxPackBytes)
-	if c.failures > 1 {
-		maxBytes = 1 // A store that keeps failing is tried with one segment.
-	}
 	c.drop(leftFromBackup(tip.Head, c.queue))
-	p := planPack(tip.Head, c.queue, &c.view, maxBytes)
+	p := planPack(tip.Head, c.queue, &c.view, c.packSegments)
 	r.mu.Unlock()
 	if p.empty() {
 		return tickInterval, nil
@@ -65,14 +62,14 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 			return 0, err
 		}
 	}
-	pack, err := r.writePack(ctx, r.draft(c, tip), p)
+	pack, sent, err := r.writePack(ctx, r.draft(c, tip), p)
 	if errors.Is(err, errSpoolLost) {
 		return tickInterval, nil // The next plan waits for those segments, or does without them.
 	} else if err != nil {
 		return 0, err
 	}
-	r.noteStored(c, pack, p)
-	if p.ends || p.bytes >= maxBytes {
+	r.noteStored(c, pack, p, sent)
+	if p.ends || p.full {
 		return 0, nil
 	}
 	return packInterval + rand.N(packJitter), nil
@@ -94,7 +91,7 @@ func (r *Recorder) freshTip(ctx context.Context, c *channel) (recording.Tip, err
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c.setTip(tip, asked)
-	return tip, nil
+	return c.tip, nil
 }
 
 // begin returns the tip of a channel's next recording.
@@ -118,24 +115,25 @@ func (r *Recorder) draft(c *channel, tip recording.Tip) *recording.Draft {
 
 var errSpoolLost = errors.New("the spool has lost a segment")
 
-func (r *Recorder) writePack(ctx context.Context, draft *recording.Draft, p *plan) (*recording.Pack, error) {
+func (r *Recorder) writePack(ctx context.Context, draft *recording.Draft, p *plan) (_ *recording.Pack, sent time.Time, _ error) {
 	reserved := min(p.spooledBytes, r.MemoryBytes/4)
 	if reserved > 0 {
 		if err := r.catchUpMemory.Acquire(ctx, reserved); err != nil {
-			return nil, err
+			return nil, sent, err
 		}
 		defer r.catchUpMemory.Release(reserved)
 		if err := r.readBack(p); err != nil {
-			return nil, err
+			return nil, sent, err
 		}
 	}
-	pack := r.sign(draft, p.steps, p.ends)
-	began := time.Now()
+	pack, sent := r.sign(draft, p), time.Now()
+	ctx, cancel := context.WithTimeout(ctx, storeLimit)
+	defer cancel()
 	if err := r.Store.Write(ctx, pack); err != nil {
-		return nil, err
+		return nil, sent, err
 	}
-	writeSeconds.Observe(time.Since(began).Seconds())
-	return pack, nil
+	writeSeconds.Observe(time.Since(sent).Seconds())
+	return pack, sent, nil
 }
 
 // readBack gives a plan the blobs that are in the spool.
@@ -155,21 +153,28 @@ func (r *Recorder) readBack(p *plan) (lost error) {
 	return lost
 }
 
-func (r *Recorder) sign(draft *recording.Draft, steps []step, ready bool) *recording.Pack {
-	for _, s := range steps {
+func (r *Recorder) sign(draft *recording.Draft, p *plan) *recording.Pack {
+	draft.NoteTracks(p.tracks)
+	for _, s := range p.steps {
 		if draft.Add(s.entry, s.listed, s.blobs); s.segment != nil {
 			draft.AddRungs(s.segment.ladder)
 		}
 	}
 	draft.Withdraw(r.pendingWithdrawals(draft.Channel()))
-	return draft.Sign(r.Network, r.Identity, ready)
+	return draft.Sign(r.Network, r.Identity, p.ends)
 }
 
-func (r *Recorder) noteStored(c *channel, pack *recording.Pack, p *plan) {
+func (r *Recorder) noteStored(c *channel, pack *recording.Pack, p *plan, sent time.Time) {
 	storedBytes.Add(float64(p.bytes))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c.setTip(pack.Tip, time.Now())
+	c.setTip(pack.Tip, sent)
+	switch quick := time.Since(sent) < quickWrite; {
+	case quick:
+		c.packSegments = max(c.packSegments, 2*p.segments)
+	case p.full:
+		c.packSegments = p.segments + 1
+	}
 	for _, s := range p.steps {
 		if s.entry.Gap == proof.GapLost {
 			r.health.noteLost()

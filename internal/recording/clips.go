@@ -6,8 +6,6 @@ import (
 	"io"
 	"iter"
 
-	"gocloud.dev/gcerrors"
-
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -59,7 +57,7 @@ func (s *Store) WriteMP4(ctx context.Context, clip *Head, parts [][]byte) (size 
 	for _, part := range parts {
 		size += uint64(len(part))
 	}
-	if err := s.Create(ctx, clip.mp4Key(), parts); !errors.Is(err, ErrExists) {
+	if err := s.create(ctx, clip.mp4Key(), parts); !errors.Is(err, ErrExists) {
 		return size, err
 	}
 	return size, nil
@@ -70,13 +68,11 @@ func (d *Draft) CountBytes(size uint64) { d.head.Bytes += size }
 
 // ReadMP4 returns up to length bytes of a clip's, and the size of the whole.
 func (s *Store) ReadMP4(ctx context.Context, clip *Head, offset, length int64) (data []byte, size int64, _ error) {
-	r, err := s.Bucket.NewRangeReader(ctx, clip.mp4Key(), offset, length, nil)
-	if gcerrors.Code(err) == gcerrors.NotFound && s.folderIsThere() == nil {
-		return nil, 0, ErrNotFound
-	} else if err != nil {
+	r, size, err := s.open(ctx, clip.mp4Key(), offset, length)
+	if err != nil {
 		return nil, 0, err
 	}
 	defer r.Close()
 	data, err = io.ReadAll(r)
-	return data, r.Size(), err
+	return data, size, err
 }

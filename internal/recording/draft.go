@@ -81,22 +81,10 @@ func (d *Draft) place(e *Entry, blobs map[proof.Hash][]byte) {
 }
 
 // AddRungs adds those that the recording's ladder lacks.
-func (d *Draft) AddRungs(ladder []proof.Profile) {
-	for _, rung := range ladder {
-		if !slices.ContainsFunc(d.head.Ladder, func(have proof.Profile) bool { return have.Name == rung.Name }) {
-			d.head.Ladder = append(slices.Clone(d.head.Ladder), rung)
-			slices.SortStableFunc(d.head.Ladder, func(a, b proof.Profile) int { return cmp.Compare(rank(b), rank(a)) })
-		}
-	}
-}
+func (d *Draft) AddRungs(ladder []proof.Profile) { d.head.Ladder = withRungs(d.head.Ladder, ladder) }
 
-// rank puts the source above every height, and the audio below.
-func rank(rung proof.Profile) int {
-	if !rung.Transcoded() && rung.Name == proof.SourceRendition {
-		return 1 << 16
-	}
-	return int(rung.Height)
-}
+// NoteTracks records those of all its entries.
+func (d *Draft) NoteTracks(tracks Tracks) { d.head.Tracks = tracks }
 
 // A Pack is a finished draft.
 type Pack struct {

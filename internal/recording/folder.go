@@ -10,37 +10,60 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
+	"syscall"
 
 	"github.com/tombola-live/tombola/internal/process/durable"
 )
 
-// openFolder opens one that may be missing for now, as a network mount can be. fileblob refuses that, so it is given the root.
-func openFolder(folder string) (*Store, error) {
-	folder, err := filepath.Abs(folder)
-	if err != nil {
-		return nil, err
-	}
-	root, err := fileblob.OpenBucket("/", &fileblob.Options{Metadata: fileblob.MetadataDontWrite, NoTempDir: true})
-	if err != nil {
-		return nil, err
-	}
-	s := &Store{Bucket: blob.PrefixedBucket(root, folder[1:]+"/"), Folder: folder}
-	s.Create = s.createFile
-	return s, nil
+// A folder may be missing for now, as a network mount can be.
+type folder string
+
+func openFolder(path string) (*Store, error) {
+	path, err := filepath.Abs(path)
+	return &Store{Objects: folder(path), Folder: path}, err
 }
 
-// createFile does not go through fileblob, which syncs nothing, and whose IfNotExist does not hold between processes.
-func (s *Store) createFile(_ context.Context, key string, parts [][]byte) error {
-	if err := s.folderIsThere(); err != nil && key != labelKey {
-		return err
+func (f folder) path(key string) string { return filepath.Join(string(f), key) }
+
+// List gives all keys in one page.
+func (f folder) List(_ context.Context, prefix string, _ []byte, _ int) (keys []string, next []byte, _ error) {
+	entries, err := os.ReadDir(f.path(prefix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, nil
 	}
-	if _, err := os.Stat(s.Folder); err != nil {
+	for _, entry := range entries {
+		key := prefix + entry.Name()
+		if entry.IsDir() {
+			key += "/"
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil, err
+}
+
+func (f folder) Read(_ context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+	file, err := os.Open(f.path(key))
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	if length < 0 {
+		length = info.Size()
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, length), file}, info.Size(), nil
+}
+
+func (f folder) Create(_ context.Context, key string, parts [][]byte) error {
+	if _, err := os.Stat(string(f)); err != nil {
 		return fmt.Errorf("%w; create the folder, or mount it", err)
 	}
-	err := durable.Create(filepath.Join(s.Folder, key), func(draft string) error {
+	err := durable.Create(f.path(key), func(draft string) error {
 		file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
@@ -51,29 +74,13 @@ func (s *Store) createFile(_ context.Context, key string, parts [][]byte) error 
 		}
 		return err
 	})
-	if errors.Is(err, fs.ErrExist) {
+	switch {
+	case errors.Is(err, fs.ErrExist):
 		return ErrExists
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
 
-// folderIsThere tells a folder that is unmounted or unreadable from one that lacks a file.
-func (s *Store) folderIsThere() error {
-	if s.Folder == "" {
-		return nil
-	}
-	if _, err := os.Stat(filepath.Join(s.Folder, labelKey)); err != nil {
-		return fmt.Errorf("the store's folder is missing or cannot be read: %w", err)
-	}
-	return nil
-}
-
-func (s *Store) removeEmptyFolder(prefix string) error {
-	if s.Folder == "" {
-		return nil
-	}
-	if err := os.Remove(filepath.Join(s.Folder, prefix)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
+func (f folder) Remove(_ context.Context, key string) error { return os.Remove(f.path(key)) }

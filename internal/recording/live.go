@@ -17,7 +17,7 @@ func (r Ref) liveKey() string {
 
 // MarkLive gives a recording its mark.
 func (s *Store) MarkLive(ctx context.Context, ref Ref) error {
-	if err := s.Create(ctx, ref.liveKey(), nil); !errors.Is(err, ErrExists) {
+	if err := s.createSmall(ctx, ref.liveKey()); !errors.Is(err, ErrExists) {
 		return err
 	}
 	return nil

@@ -154,6 +154,7 @@ type Head struct {
 	Private bool
 	// Ladder has every rendition that was recorded of any of its broadcasts, highest first.
 	Ladder []proof.Profile
+	Tracks Tracks
 	Totals
 	// Next follows the last entry, and LastListed is when that was listed, on its playlist group's clock.
 	Next       Cursor

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/url"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
+	"gocloud.dev/gcerrors"
 )
 
 const idleConnections = 256
@@ -52,29 +54,69 @@ func openS3(u *url.URL, key Credentials) (*Store, error) {
 		options.BaseEndpoint, options.UsePathStyle = &endpoint, true
 	}
 	client := s3.New(options)
-	bucket, err := s3blob.OpenBucket(context.Background(), client, u.Host, nil)
+	opened, err := s3blob.OpenBucket(context.Background(), client, u.Host, nil)
 	if err != nil {
 		return nil, err
 	}
 	prefix := strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")
-	create := func(ctx context.Context, key string, parts [][]byte) error {
-		return createObject(ctx, client, u.Host, prefix+key, parts)
-	}
-	return &Store{Bucket: blob.PrefixedBucket(bucket, prefix), Create: create}, nil
+	return &Store{Objects: &bucket{blob.PrefixedBucket(opened, prefix), client, u.Host, prefix}}, nil
 }
 
-// createObject makes one request. s3blob would copy the bytes, and send a large pack in several requests, each of which is billed.
-func createObject(ctx context.Context, client *s3.Client, bucket, key string, parts [][]byte) error {
+// A bucket is a prefix of one at an S3 service.
+type bucket struct {
+	blobs        *blob.Bucket
+	client       *s3.Client
+	name, prefix string
+}
+
+func (b *bucket) List(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, _ error) {
+	if token == nil {
+		token = blob.FirstPageToken
+	}
+	objects, next, err := b.blobs.ListPage(ctx, token, size, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
+	for _, object := range objects {
+		keys = append(keys, object.Key)
+	}
+	return keys, next, err
+}
+
+func (b *bucket) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+	r, err := b.blobs.NewRangeReader(ctx, key, offset, length, nil)
+	if err != nil {
+		return nil, 0, asNotExist(err)
+	}
+	return r, r.Size(), nil
+}
+
+func (b *bucket) Remove(ctx context.Context, key string) error {
+	if strings.HasSuffix(key, "/") {
+		return nil // A prefix goes with its last object.
+	}
+	return asNotExist(b.blobs.Delete(ctx, key))
+}
+
+func asNotExist(err error) error {
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return fs.ErrNotExist
+	}
+	return err
+}
+
+// Create makes one request. s3blob would copy the bytes, and send a large pack in several requests, each of which is billed.
+func (b *bucket) Create(ctx context.Context, key string, parts [][]byte) error {
 	body, size := &partsReader{parts: parts}, int64(0)
 	defer body.release()
 	for _, part := range parts {
 		size += int64(len(part))
 	}
-	_, err := client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &bucket, Key: &key, Body: io.NewSectionReader(body, 0, size), ContentLength: &size, IfNoneMatch: new("*"),
+	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
+		Bucket: &b.name, Key: new(b.prefix + key), Body: io.NewSectionReader(body, 0, size), ContentLength: &size, IfNoneMatch: new("*"),
 	})
-	if statusOf(err) == http.StatusPreconditionFailed {
+	switch {
+	case statusOf(err) == http.StatusPreconditionFailed:
 		return ErrExists
+	case statusOf(err) == http.StatusInsufficientStorage, strings.HasSuffix(codeOf(err), "QuotaExceeded"):
+		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
@@ -110,6 +152,14 @@ func statusOf(err error) int {
 		return response.HTTPStatusCode()
 	}
 	return 0
+}
+
+func codeOf(err error) string {
+	var coded interface{ ErrorCode() string }
+	if errors.As(err, &coded) {
+		return coded.ErrorCode()
+	}
+	return ""
 }
 
 // explainS3 names the setting that a refusal points to.

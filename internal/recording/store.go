@@ -8,36 +8,28 @@ import (
 	"iter"
 	"strconv"
 	"strings"
-
-	"gocloud.dev/blob"
-	"gocloud.dev/gcerrors"
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
 
 	"github.com/tombola-live/tombola/proof"
 )
-
-// ErrExists reports that another writer has taken an object's name.
-var ErrExists = errors.New("another recorder has written this pack")
 
 const (
 	// RecordingsPrefix begins the key of every pack. It goes on with ACCOUNT/CHANNEL/CREATION/.
 	RecordingsPrefix = "v1/recordings/"
 	packSuffix       = ".pack"
-	// A listing asks for few keys at first, since most callers want only the newest.
-	firstListing, largestListing = 4, 1000
-	deletesAtOnce                = 16
 )
 
 // A Store holds recordings in a folder or an S3 bucket. Any goroutine may call it.
 type Store struct {
-	Bucket *blob.Bucket
-	// Create writes an object that outlasts a crash, all or nothing. It fails with ErrExists if the key is taken.
-	// Once it has returned, it no longer reads the parts.
-	Create func(ctx context.Context, key string, parts [][]byte) error
+	Objects Objects
 	// Folder is the store's, if it is one.
 	Folder string
+	// EndOf, if set, tells Delete where a live recording ends with the segments that are not stored yet.
+	EndOf func(context.Context, *Head) (End, error)
 	// OnDelete, if set, is told of each recording that Delete has marked.
 	OnDelete func(Tip)
+
+	expected atomic.Pointer[Label]
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -49,28 +41,6 @@ func (c Channel) Prefix() string {
 func (r Ref) prefix() string { return fmt.Sprintf("%s%08x/", r.parentPrefix(), ^r.Number) }
 func (r Ref) packKey(pack uint32) string {
 	return fmt.Sprintf("%s%08x%s", r.prefix(), ^pack, packSuffix)
-}
-
-// keys lists what is directly under a prefix, in order.
-func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
-	return func(yield func(string, error) bool) {
-		for token, size := blob.FirstPageToken, firstListing; len(token) > 0; size = min(16*size, largestListing) {
-			objects, next, err := s.Bucket.ListPage(ctx, token, size, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
-			if err == nil && len(objects) == 0 {
-				err = s.folderIsThere()
-			}
-			if err != nil {
-				yield("", err)
-				return
-			}
-			for _, object := range objects {
-				if !yield(object.Key, nil) {
-					return
-				}
-			}
-			token = next
-		}
-	}
 }
 
 // numbers lists the recordings or the packs under a prefix, newest first. It passes over what an interrupted write leaves:
@@ -101,19 +71,24 @@ func (s *Store) refsUnder(ctx context.Context, channel Channel, prefix string) i
 	}
 }
 
+func (s *Store) newestPack(ctx context.Context, ref Ref) (uint32, error) {
+	for pack, err := range s.numbers(ctx, ref.prefix(), packSuffix) {
+		return pack, err
+	}
+	return 0, errNoPack
+}
+
 // Head implements Reader.
 func (s *Store) Head(ctx context.Context, ref Ref) (*Head, error) {
-	for pack, err := range s.numbers(ctx, ref.prefix(), packSuffix) {
-		if err != nil {
-			return nil, err
-		}
-		head, err := s.headOf(ctx, ref, pack)
-		if err != nil {
-			return nil, fmt.Errorf("read %s: %w", ref.packKey(pack), err)
-		}
-		return head, nil
+	pack, err := s.newestPack(ctx, ref)
+	if err != nil {
+		return nil, err
 	}
-	return nil, errNoPack
+	head, err := s.headOf(ctx, ref, pack)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", ref.packKey(pack), err)
+	}
+	return head, nil
 }
 
 // errNoPack is for a recording that was never begun. ErrNotFound alone is also for a pack that a deletion has just removed.
@@ -157,19 +132,13 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 
 // Open implements Reader.
 func (s *Store) Open(ctx context.Context, ref Ref, b Blob) (io.ReadCloser, error) {
-	r, err := s.Bucket.NewRangeReader(ctx, ref.packKey(b.Pack), int64(b.Offset), int64(b.Bytes), nil)
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		if err = s.folderIsThere(); err == nil {
-			err = ErrNotFound
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return r, nil
+	r, _, err := s.open(ctx, ref.packKey(b.Pack), int64(b.Offset), int64(b.Bytes))
+	return r, err
 }
 
 func (s *Store) read(ctx context.Context, ref Ref, at Location) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
 	r, err := s.Open(ctx, ref, Blob{Location: at})
 	if err != nil {
 		return nil, err
@@ -204,62 +173,19 @@ func (s *Store) Newest(ctx context.Context, channel Channel) (Tip, error) {
 	return Tip{}, nil
 }
 
-// Write adds a pack to its recording, or fails with ErrExists.
+// Write adds a pack to its recording, and succeeds only once the right store lists it as the newest. It fails with ErrExists if
+// another has its name, or a later one: a deletion frees the names before its tombstone, so a late write can land there.
 func (s *Store) Write(ctx context.Context, pack *Pack) error {
-	return s.Create(ctx, pack.Ref.packKey(pack.Pack), pack.parts)
-}
-
-// Delete replaces a recording's packs with one whose head says that it is deleted, and where the channel had come to.
-// So no recorder stores those segments again. A broadcast that is on air goes on in a new recording. It is safe to repeat.
-func (s *Store) Delete(ctx context.Context, ref Ref) error {
-	for {
-		head, err := s.Head(ctx, ref)
-		if err != nil {
-			return err
-		}
-		if head.Deleted {
-			if s.OnDelete != nil {
-				s.OnDelete(Tip{Head: head})
-			}
-			return s.removeAll(ctx, ref, ref.packKey(head.Pack))
-		}
-		last := *head
-		last.Deleted, last.Pages, last.Bytes = true, nil, 0
-		last.Manifest = proof.Manifest{ID: head.Manifest.ID, Channel: head.Manifest.Channel}
-		err = s.Create(ctx, ref.packKey(head.Pack+1), new(newPackBody()).finish(&last))
-		if err != nil && !errors.Is(err, ErrExists) {
-			return err
-		}
-	}
-}
-
-// Forget removes what Delete has left. While the channel can broadcast, that is safe only once it has a later recording.
-func (s *Store) Forget(ctx context.Context, ref Ref) error {
-	return errors.Join(s.removeAll(ctx, ref, ""), s.removeEmptyFolder(ref.prefix()))
-}
-
-// removeAll lists first, because a folder's listing fails if a file goes meanwhile.
-func (s *Store) removeAll(ctx context.Context, ref Ref, except string) error {
-	var keys []string
-	for key, err := range s.keys(ctx, ref.prefix()) {
-		if err != nil {
-			return err
-		}
-		keys = append(keys, key)
-	}
-	var deletes errgroup.Group
-	deletes.SetLimit(deletesAtOnce)
-	for _, key := range keys {
-		if key != except {
-			deletes.Go(func() error { return s.remove(ctx, key) })
-		}
-	}
-	return deletes.Wait()
-}
-
-func (s *Store) remove(ctx context.Context, key string) error {
-	if err := s.Bucket.Delete(ctx, key); gcerrors.Code(err) != gcerrors.NotFound {
+	if err := s.create(ctx, pack.Ref.packKey(pack.Pack), pack.parts); err != nil {
 		return err
 	}
-	return s.folderIsThere()
+	switch newest, err := s.newestPack(ctx, pack.Ref); {
+	case err != nil && !errors.Is(err, errNoPack):
+		return err
+	case newest > pack.Pack:
+		return ErrExists
+	case newest < pack.Pack:
+		return errors.New("the store does not list a pack that it has just taken")
+	}
+	return nil
 }

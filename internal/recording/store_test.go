@@ -39,6 +39,9 @@ func claim(t *testing.T, location string, key recording.Credentials, network pro
 	if err == nil {
 		_, err = store.Claim(t.Context(), network)
 	}
+	if err == nil {
+		err = store.Probe(t.Context())
+	}
 	return store, err
 }
 
@@ -169,7 +172,7 @@ func TestWhatAnInterruptedWriteLeavesIsNoPack(t *testing.T) {
 	inEachStore(t, func(t *testing.T, store *recording.Store) {
 		require.NoError(t, store.Write(t.Context(), nextPack(recording.Begin(first, false), 2, false)))
 		for _, left := range []string{"fffffffe/fffffffd.pack.DRAFT", "fffffffe/fffffffd.pack/part", "fffffffd/fffffffe.pack/part"} {
-			require.NoError(t, store.Create(t.Context(), first.Channel.Prefix()+left, nil))
+			require.NoError(t, store.Objects.Create(t.Context(), first.Channel.Prefix()+left, nil))
 		}
 		tip, err := store.Newest(t.Context(), first.Channel)
 		require.NoError(t, err)

@@ -60,6 +60,11 @@ func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) erro
 			return fmt.Errorf("%s lists %q, which is not one of the recording's renditions", library.IndexFile, v.URI)
 		}
 	}
+	if !slices.ContainsFunc(index.Variants, func(v *m3u8.MultivariantVariant) bool { return v.URI != c.playlistFile(proof.AudioRendition) }) {
+		if err := c.checkNoVideo(ctx); err != nil {
+			return fmt.Errorf("%s lists only sound: %w", library.IndexFile, err)
+		}
+	}
 	return checkLines(&url.URL{Path: library.IndexFile}, text, indexLines, len(index.Variants))
 }
 
@@ -141,7 +146,7 @@ func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, ren
 	duration := time.Duration(e.DurationMs) * time.Millisecond
 	switch {
 	case listed.Gap && has(rendition):
-		return "", errors.New("it was dropped: the playlist has a gap where the recorder signed for a segment")
+		return "", errDropped
 	case !listed.Gap && !has(rendition):
 		return "", errors.New("the playlist has a segment where the recorder signed for none")
 	case listed.Duration.Round(time.Millisecond) != duration:

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,13 +55,14 @@ func (c *recordingCheck) checkEntry(ctx context.Context, number int, listed *m3u
 	case err != nil:
 		return 0, err
 	case expected == "":
-		return 0, c.checkGap(ctx, listed.URI, library.GapFile(rendition, number))
+		return 0, cmp.Or(c.checkNoStandIn(ctx, number, rendition), c.checkGap(ctx, listed.URI, library.GapFile(rendition, number)))
 	case !library.IsSegmentFile(listed.URI, expected, number):
 		return 0, fmt.Errorf("the playlist lists %s in its place: segments were moved or replaced", listed.URI)
 	case skipped:
 		return 0, nil
 	}
-	return c.checkSegment(ctx, number, listed.URI, expected)
+	data, err := c.readSegment(ctx, number, listed.URI, expected)
+	return len(data), err
 }
 
 // checkGap makes sure that there is nothing to play, since some players ignore the tag.
@@ -75,26 +77,30 @@ func (c *recordingCheck) checkGap(ctx context.Context, uri, usual string) error 
 	return err
 }
 
-func (c *recordingCheck) checkSegment(ctx context.Context, number int, uri, rendition string) (bytes int, _ error) {
-	entry := c.entries[number]
+func (c *recordingCheck) readProof(ctx context.Context, number int) (*proof.Proof, error) {
 	raw, err := c.files.read(ctx, library.ProofFile(number), maxProofBytes)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	if proof.Sum(raw) != entry.Proof {
-		return 0, errors.New("its proof is not the one that the recorder signed for: it was altered, or moved from elsewhere")
+	if proof.Sum(raw) != c.entries[number].Proof {
+		return nil, errors.New("its proof is not the one that the recorder signed for: it was altered, or moved from elsewhere")
 	}
-	p, err := proof.Parse(raw)
+	return proof.Parse(raw)
+}
+
+// readSegment fails unless the segment's proof holds.
+func (c *recordingCheck) readSegment(ctx context.Context, number int, uri, rendition string) ([]byte, error) {
+	p, err := c.readProof(ctx, number)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	data, err := c.files.read(ctx, uri, proof.MaxOutputBytes)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	got := proof.Segment{Channel: c.manifest.Channel, Position: entry.Position, Rendition: rendition, Hash: proof.Sum(data)}
+	got := proof.Segment{Channel: c.manifest.Channel, Position: c.entries[number].Position, Rendition: rendition, Hash: proof.Sum(data)}
 	if origin, _ := p.Origin(rendition); origin.Hash != got.Hash {
-		return 0, fmt.Errorf("the bytes of %s are not those in its proof: they were altered, or moved from elsewhere", uri)
+		return nil, fmt.Errorf("the bytes of %s are not those in its proof: they were altered, or moved from elsewhere", uri)
 	}
-	return len(data), p.Verify(c.network, got)
+	return data, p.Verify(c.network, got)
 }

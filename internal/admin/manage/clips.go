@@ -6,6 +6,8 @@ import (
 
 	"connectrpc.com/connect"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
@@ -54,12 +56,20 @@ func (c Client) clipSource(ctx context.Context, account string, r NewClip) (id s
 	if r.Recording != "" {
 		return r.Recording, nil
 	}
-	newest, err := c.Recordings(ctx, account, r.Channel, Page{Limit: 1})
+	live, err := c.liveRecording(ctx, account, r.Channel)
+	if errors.Is(err, recording.ErrNotFound) {
+		err = refuse(connect.CodeFailedPrecondition, "channel %q is not being recorded now; name one of its recordings, or turn its recording on", r.Channel)
+	}
+	return live.ID, err
+}
+
+func (c Client) liveRecording(ctx context.Context, account, channel string) (library.Summary, error) {
+	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, Name: channel})
 	if err != nil {
-		return "", err
+		return library.Summary{}, err
 	}
-	if len(newest.Recordings) == 0 || !newest.Recordings[0].Live() {
-		return "", refuse(connect.CodeFailedPrecondition, "channel %q is not being recorded now; name one of its recordings, or turn its recording on", r.Channel)
+	if !money.WasEverRecorded(listed.Channels[0].Settings) {
+		return library.Summary{}, recording.ErrNotFound
 	}
-	return newest.Recordings[0].ID, nil
+	return c.Recorded.Current(ctx, inStore(listed.Channels[0]))
 }

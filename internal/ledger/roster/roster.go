@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/recording"
@@ -58,8 +59,8 @@ type member struct {
 // New returns a roster that knows of no recorder.
 func New() *Roster { return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}} }
 
-// Hear takes a recorder's call. It fails if the node cannot give that recorder a feed.
-func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
+// Hear takes a recorder's call. It fails if the node cannot give that recorder a feed. store is the money group's record, or nil.
+func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.RecordingStore) error {
 	if call.Recorder == nil {
 		return money.Refuse(money.Invalid, "the call does not describe its recorder")
 	}
@@ -73,7 +74,7 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if err := r.checkStore(m); err != nil {
+	if err := r.admit(m, store); err != nil {
 		return err
 	}
 	if last := r.members[name]; last != nil && !last.absent() {
@@ -107,22 +108,33 @@ func Silent(recorders []*pb.Recorder) []*pb.Recorder {
 	})
 }
 
-// checkStore keeps out a recorder whose store is not the others'. It fills in the store's ID for one that could not read it.
-func (r *Roster) checkStore(m *member) error {
-	for _, other := range r.members {
-		if m.StoreId == "" && other.Store == m.Store {
-			m.StoreId = other.StoreId
-		}
+// admit keeps out a recorder whose store is not the network's. It fills in the ID for one that could not read it at a location that has worked.
+func (r *Roster) admit(m *member, recorded *moneyv1.RecordingStore) error {
+	store := recorded
+	if store == nil {
+		store = r.storeOfOthers(m)
 	}
-	if m.StoreId == "" {
-		return errors.New("no recorder is known to have used this store")
+	if m.StoreId == "" && slices.Contains(store.Locations, m.Store) {
+		m.StoreId = store.Id
 	}
-	for _, other := range r.members {
-		if other.Name != m.Name && !other.absent() && other.StoreId != m.StoreId {
-			return money.Refuse(money.Unmet, "recorder %q has another store; all recorders must share one bucket, or one folder", other.Name)
-		}
+	if store.Id != "" && store.Id != m.StoreId {
+		return money.Refuse(money.Unmet, "the network has another store, whose label has the id %s; all recorders must share one bucket, or one folder", store.Id)
 	}
 	return nil
+}
+
+// storeOfOthers stands in for the money group's record, until that has one. A recorder with a label is held only against those that are present.
+func (r *Roster) storeOfOthers(m *member) *moneyv1.RecordingStore {
+	store, heard := new(moneyv1.RecordingStore), time.Time{}
+	for _, other := range r.members {
+		if other.StoreId == "" || m.StoreId != "" && (other.Name == m.Name || other.absent()) {
+			continue
+		}
+		if store.Locations = append(store.Locations, other.Store); other.heard.After(heard) {
+			store.Id, heard = other.StoreId, other.heard
+		}
+	}
+	return store
 }
 
 func (m *member) absent() bool { return m.hearsay || time.Since(m.heard) > AbsentAfter }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
@@ -19,10 +20,10 @@ func TestANodeGivesNoFeedUntilItHasHadTimeToHearEveryRecorder(t *testing.T) {
 		r := New()
 		for range 2 { // After its start, and after a pause.
 			for range warmUp / CallEvery {
-				require.ErrorIs(t, r.Hear("one", call("s3://a", "a")), errWarmingUp)
+				require.ErrorIs(t, r.Hear("one", call("s3://a", "a"), nil), errWarmingUp)
 				time.Sleep(CallEvery)
 			}
-			require.NoError(t, r.Hear("one", call("s3://a", "a")))
+			require.NoError(t, r.Hear("one", call("s3://a", "a"), nil))
 			time.Sleep(10 * time.Second)
 			require.True(t, r.Recorders()[0].Absent)
 		}
@@ -32,12 +33,21 @@ func TestANodeGivesNoFeedUntilItHasHadTimeToHearEveryRecorder(t *testing.T) {
 func TestRecordersThatRunTogetherHaveOneStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := New()
-		require.ErrorIs(t, r.Hear("one", call("s3://a", "a")), errWarmingUp)
-		require.ErrorContains(t, r.Hear("two", call("s3://a", "b")), `"one" has another store`)
-		require.ErrorContains(t, r.Hear("two", call("s3://typo", "")), "no recorder is known")
-		require.ErrorIs(t, r.Hear("two", call("s3://a", "")), errWarmingUp)
+		require.ErrorIs(t, r.Hear("one", call("s3://a", "a"), nil), errWarmingUp)
+		require.ErrorContains(t, r.Hear("two", call("s3://a", "b"), nil), "has another store")
+		require.ErrorContains(t, r.Hear("two", call("s3://typo", ""), nil), "has another store")
+		require.ErrorIs(t, r.Hear("two", call("s3://a", ""), nil), errWarmingUp)
 		require.Equal(t, "a", r.Recorders()[1].StoreId)
 		time.Sleep(10 * time.Second)
-		require.ErrorIs(t, r.Hear("two", call("s3://b", "b")), errWarmingUp, "once all have stopped, they can move")
+		require.ErrorIs(t, r.Hear("two", call("s3://b", "b"), nil), errWarmingUp, "once all have stopped, they can move")
 	})
+}
+
+func TestTheLedgersRecordOfTheStoreOutlastsAllRecorders(t *testing.T) {
+	r, store := New(), &moneyv1.RecordingStore{Id: "a", Locations: []string{"/mnt/a"}}
+	require.ErrorContains(t, r.Hear("one", call("/mnt/a", "b"), store), "has another store")
+	require.ErrorContains(t, r.Hear("one", call("/mnt/typo", ""), store), "has another store")
+	require.ErrorIs(t, r.Hear("one", call("/mnt/a", ""), store), errWarmingUp)
+	require.Equal(t, "a", r.Recorders()[0].StoreId)
+	require.ErrorIs(t, r.Hear("one", call("s3://moved", "a"), store), errWarmingUp)
 }

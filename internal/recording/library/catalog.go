@@ -74,21 +74,38 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 	return summaries, err
 }
 
-// current returns a channel's live recording. Its recorders know it while the store is down.
+// current returns a channel's live recording. Only its owner is sure that no later one is due.
 func (l *Library) current(ctx context.Context, channel recording.Channel) (Summary, error) {
+	if l.reader.NextIsDue(channel) {
+		return Summary{}, errBehind
+	}
+	switch head, err := l.newestHead(ctx, channel); {
+	case err != nil:
+		return Summary{}, err
+	case head.Closed():
+		return Summary{}, recording.ErrNotFound
+	case !l.reader.MayShow(head):
+		return Summary{}, errBehind
+	default:
+		return summarize(head), nil
+	}
+}
+
+// newestHead needs no store for a recording that the recorder knows to be live.
+func (l *Library) newestHead(ctx context.Context, channel recording.Channel) (*recording.Head, error) {
 	if ref, known := l.reader.Newest(channel); known {
 		if head, err := l.reader.Head(ctx, ref); err == nil && !head.Closed() {
-			return summarize(head), nil
+			return head, nil
 		}
 	}
-	newest, err := l.list(ctx, ListRequest{Channel: channel, Limit: 1})
-	if err != nil {
-		return Summary{}, err
+	switch tip, err := l.store.Newest(ctx, channel); {
+	case err != nil:
+		return nil, err
+	case tip.Head == nil:
+		return nil, recording.ErrNotFound
+	default:
+		return l.reader.Head(ctx, tip.Ref)
 	}
-	if len(newest) == 0 || !newest[0].Live() {
-		return Summary{}, recording.ErrNotFound
-	}
-	return newest[0], nil
 }
 
 // refsOf returns a channel's recordings or its clips, with their tombstones, newest first.

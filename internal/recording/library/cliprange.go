@@ -42,14 +42,18 @@ func (r ClipRequest) rangeMs(durationMs uint64) (startMs, endMs uint64, _ error)
 
 // clipEntries returns the numbers of the first and the last segment that the request touches.
 func (l *Library) clipEntries(ctx context.Context, head *recording.Head, r ClipRequest) (first, last int, _ error) {
-	startMs, endMs, err := r.rangeMs(head.DurationMs)
+	zeroMs, lastMs, err := l.playableMs(ctx, head)
 	if err != nil {
 		return 0, 0, err
 	}
-	if first, err = l.entryAt(ctx, head, startMs); err != nil {
+	startMs, endMs, err := r.rangeMs(lastMs - zeroMs)
+	if err != nil {
 		return 0, 0, err
 	}
-	if last, err = l.entryAt(ctx, head, endMs-1); err != nil {
+	if first, err = l.entryAt(ctx, head, zeroMs+startMs); err != nil {
+		return 0, 0, err
+	}
+	if last, err = l.entryAt(ctx, head, zeroMs+endMs-1); err != nil {
 		return 0, 0, err
 	}
 	entries, err := l.entries(ctx, head, first, last)

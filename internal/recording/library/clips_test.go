@@ -91,16 +91,23 @@ func TestAClipOutlivesItsRecordingButNotItsChannel(t *testing.T) {
 	require.ErrorIs(t, err, recording.ErrNotFound)
 }
 
+// losingAnswers fails every third write, after it has taken effect.
+type losingAnswers struct {
+	recording.Objects
+	writes atomic.Int32
+}
+
+func (l *losingAnswers) Create(ctx context.Context, key string, parts [][]byte) error {
+	if err := l.Objects.Create(ctx, key, parts); err != nil || l.writes.Add(1)%3 != 0 {
+		return err
+	}
+	return errors.New("the answer was lost")
+}
+
 func TestEachRequestMakesOneClipThoughWritesLoseTheirAnswers(t *testing.T) {
 	w := newWorld(t)
-	source, create := w.recordVideo("sss.", false), w.store.Create
-	var writes atomic.Int32
-	w.store.Create = func(ctx context.Context, key string, parts [][]byte) error {
-		if err := create(ctx, key, parts); err != nil || writes.Add(1)%3 != 0 {
-			return err
-		}
-		return errors.New("the answer was lost")
-	}
+	source, objects := w.recordVideo("sss.", false), w.store.Objects
+	w.store.Objects = &losingAnswers{Objects: objects}
 	var requests errgroup.Group
 	for range 8 {
 		requests.Go(func() error {
@@ -109,7 +116,7 @@ func TestEachRequestMakesOneClipThoughWritesLoseTheirAnswers(t *testing.T) {
 		})
 	}
 	require.NoError(t, requests.Wait())
-	w.store.Create = create
+	w.store.Objects = objects
 	w.ledger.hours = 2
 	w.sweep()
 	require.Len(t, w.clips(), 8)

@@ -49,6 +49,8 @@ type Recorder interface {
 	MayShow(*recording.Head) bool
 	// Newest returns a channel's newest recording that is known without the store.
 	Newest(recording.Channel) (ref recording.Ref, known bool)
+	// NextIsDue reports whether a segment is listed for a recording that the store does not have yet.
+	NextIsDue(recording.Channel) bool
 }
 
 // A Library is safe for concurrent use.

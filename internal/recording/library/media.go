@@ -2,12 +2,11 @@ package library
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -30,7 +29,7 @@ type pageTextKey struct {
 }
 
 func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form mediaForm) ([]piece, error) {
-	choices := choicesFor(head.Ladder, form.rendition)
+	choices := recording.ChoicesFor(head.Ladder, form.rendition)
 	if len(choices) == 0 {
 		return nil, errNoFile
 	}
@@ -52,28 +51,46 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 	return slices.Concat([]piece{newPiece(start)}, texts, []piece{newPiece([]byte(end))}), err
 }
 
-// choicesFor returns the rendition, and then those that may stand in for it: the lower ones, and then the higher, nearest first.
-func choicesFor(ladder []proof.Profile, rendition string) []string {
-	var names []string
-	for _, rung := range ladder {
-		if (rung.Name == proof.AudioRendition) == (rendition == proof.AudioRendition) {
-			names = append(names, rung.Name)
-		}
-	}
-	i := slices.Index(names, rendition)
-	if i < 0 {
-		return nil
-	}
-	slices.Reverse(names[:i])
-	return slices.Concat(names[i:], names[:i])
-}
-
 // playableRange returns the numbers of the first and the last entry that are not gaps.
 func (l *Library) playableRange(ctx context.Context, head *recording.Head) (first, last int, err error) {
 	if first, err = l.findPlayable(ctx, head, 0, 1); err == nil {
 		last, err = l.findPlayable(ctx, head, int(head.Manifest.Entries)-1, -1)
 	}
 	return first, last, err
+}
+
+// playableMs returns where in a recording its playlists begin and end. A viewer's seconds count from there.
+func (l *Library) playableMs(ctx context.Context, head *recording.Head) (start, end uint64, err error) {
+	first, last, err := l.playableRange(ctx, head)
+	if errors.Is(err, errNoFile) {
+		return 0, 0, invalid("the recording has only gaps")
+	} else if err != nil {
+		return 0, 0, err
+	}
+	if !head.Closed() {
+		last = int(head.Manifest.Entries) - 1 // Its newest seconds are its end, though they be gaps.
+	}
+	if start, err = l.startMs(ctx, head, first); err == nil {
+		end, err = l.startMs(ctx, head, last+1)
+	}
+	return start, end, err
+}
+
+// startMs sums up the entries before a number.
+func (l *Library) startMs(ctx context.Context, head *recording.Head, number int) (uint64, error) {
+	if number == int(head.Manifest.Entries) {
+		return head.DurationMs, nil
+	}
+	index := number / proof.PageEntries
+	entries, err := l.page(ctx, head, index)
+	if err != nil {
+		return 0, err
+	}
+	ms := head.Pages[index].StartMs
+	for _, e := range entries[:number%proof.PageEntries] {
+		ms += uint64(e.DurationMs)
+	}
+	return ms, nil
 }
 
 func (l *Library) findPlayable(ctx context.Context, head *recording.Head, from, step int) (_ int, err error) {
@@ -113,7 +130,7 @@ func renderEntries(entries []recording.Entry, first int, choices []string, forCh
 	var impliedDate uint64
 	for i := range entries {
 		e := &entries[i]
-		listed := choose(e.Listing, choices)
+		listed := recording.Choose(e.Listing, choices)
 		if e.Discontinuity || forChromium && listed == nil {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
@@ -130,16 +147,4 @@ func renderEntries(entries []recording.Entry, first int, choices []string, forCh
 		impliedDate = e.Listing.Time + uint64(e.DurationMs)
 	}
 	return text
-}
-
-// choose returns the first choice that a segment has, or nil. A source in HEVC stands in for no other, since a player may not decode it.
-func choose(listing playlist.Listing, choices []string) *playlist.Rendition {
-	for _, name := range choices {
-		for i, r := range listing.Renditions {
-			if r.Name == name && (name == choices[0] || !strings.Contains(r.Codecs, "hvc1")) {
-				return &listing.Renditions[i]
-			}
-		}
-	}
-	return nil
 }

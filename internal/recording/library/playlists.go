@@ -7,6 +7,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // sampledPages is how many pages index.m3u8 is measured on. They cover all of a recording of an hour.
@@ -30,20 +31,39 @@ func (l *Library) playlist(ctx context.Context, head *recording.Head, name strin
 }
 
 func (l *Library) index(ctx context.Context, head *recording.Head, forChromium bool) ([]piece, error) {
-	count := min(len(head.Pages), sampledPages)
+	first, last, err := l.playableRange(ctx, head)
+	if err != nil {
+		return nil, err
+	}
+	firstPage, lastPage := first/proof.PageEntries, last/proof.PageEntries
+	count := min(lastPage-firstPage+1, sampledPages)
 	pages, err := readAll(ctx, count, func(ctx context.Context, i int) ([]recording.Entry, error) {
-		return l.page(ctx, head, i*(len(head.Pages)-1)/max(count-1, 1))
+		return l.page(ctx, head, firstPage+i*(lastPage-firstPage)/max(count-1, 1))
 	})
 	if err != nil {
 		return nil, err
 	}
 	sample := &playlist.View{Ladder: head.Ladder}
 	for _, e := range slices.Concat(pages...) {
-		sample.Entries = append(sample.Entries, playlist.Entry{DurationMs: e.DurationMs, Listing: e.Listing})
+		sample.Entries = append(sample.Entries, playlist.Entry{DurationMs: e.DurationMs, Listing: withOriginals(e.Listing)})
 	}
 	text := hls.RenderIndex(sample, forChromium)
 	if text == nil {
 		return nil, errNoFile
 	}
 	return []piece{newPiece(text)}, nil
+}
+
+// withOriginals counts a substitute as its rung's own segment if the rendition that it came from was not recorded. Otherwise no rung would offer it.
+func withOriginals(listing playlist.Listing) playlist.Listing {
+	all := slices.Clone(listing.Renditions)
+	for i, r := range slices.Backward(all) {
+		if !slices.ContainsFunc(all, func(other playlist.Rendition) bool {
+			return other.Hash == r.Hash && other.Flags&playlist.Substitute == 0
+		}) {
+			all[i].Flags &^= playlist.Substitute
+		}
+	}
+	listing.Renditions = all
+	return listing
 }

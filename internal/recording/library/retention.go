@@ -23,12 +23,18 @@ const (
 
 // RunRetention deletes expired recordings, and those of deleted channels, until ctx ends. It looks only at the channels that this recorder owns.
 func (l *Library) RunRetention(ctx context.Context, owns func(channel string) bool) {
+	var lastTook time.Duration
 	for rest := shortestRest; pace.Sleep(ctx, rest); {
 		began := time.Now()
 		if err := l.Sweep(ctx, owns); err != nil && ctx.Err() == nil {
 			slog.Warn("some expired recordings could not be deleted, and will be tried again", "error", err)
 		}
-		rest = min(max(restFactor*time.Since(began), shortestRest), longestRest)
+		took := time.Since(began)
+		usual := min(took, lastTook) // One slow answer must not put the next sweep off.
+		rest, lastTook = min(max(restFactor*usual, shortestRest), longestRest), took
+		if err := l.store.KeepReserve(ctx); err != nil {
+			slog.Debug("no room was reserved in the store", "error", err)
+		}
 	}
 }
 
@@ -74,7 +80,7 @@ func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetention
 		return l.store.Forget(ctx, head.Ref)
 	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.
 		return l.store.Delete(ctx, head.Ref)
-	case head.Manifest.Ready && (expired || channelDeleted):
+	case head.Manifest.Ready && expired, channelDeleted && !isUnfinishedClip(head):
 		slog.Info("deleting a recording", "recording", head.Manifest.ID, "retention_days", retention.Days, "channel_deleted", channelDeleted)
 		return l.store.Delete(ctx, head.Ref)
 	}

@@ -71,17 +71,22 @@ func (l *Library) thumbnail(ctx context.Context, r ThumbnailRequest) (File, erro
 	if head.Private && !r.HasToken {
 		return File{Private: true}, nil
 	}
-	ms, reach := head.DurationMs/2, proof.PageEntries
+	zeroMs, lastMs, err := l.playableMs(ctx, head)
+	if err != nil {
+		return File{}, err
+	}
+	lengthMs := lastMs - zeroMs
+	ms, reach := lengthMs/2, proof.PageEntries
 	if r.Second != nil {
 		ms, reach = 1000*uint64(*r.Second), nearbyEntries
 	}
-	if ms >= head.DurationMs {
+	if ms >= lengthMs {
 		if !head.Closed() && !l.reader.MayShow(head) {
 			return File{}, errBehind
 		}
-		return File{}, invalid("second %d is outside the recording, which lasts %g s", ms/1000, float64(head.DurationMs)/1000)
+		return File{}, invalid("second %d is outside the recording, which lasts %g s", ms/1000, float64(lengthMs)/1000)
 	}
-	blob, err := l.keyframeNear(ctx, head, ms, reach, r.Width)
+	blob, err := l.keyframeNear(ctx, head, zeroMs+ms, reach, r.Width)
 	if err != nil {
 		return File{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,9 @@ type Writer struct {
 	recording.Tip
 	// Content gives the bytes of each segment. It is Segment, unless a test needs video.
 	Content func(rendition string, entry int) []byte
+	// Ladder is that of the next pack. Those of its rungs that are Substitutes are listed so.
+	Ladder      []proof.Profile
+	Substitutes []string
 
 	t     testing.TB
 	store *recording.Store
@@ -55,7 +59,7 @@ type Writer struct {
 
 // Begin returns the writer of a channel's recording with this number.
 func Begin(t testing.TB, store *recording.Store, channel recording.Channel, number uint32) *Writer {
-	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), Segment, t, store}
+	return &Writer{recording.Begin(recording.Ref{Channel: channel, Number: number}, false), Segment, proof.DefaultLadder(), nil, t, store}
 }
 
 // Name is what a client asks for.
@@ -73,11 +77,11 @@ func SegmentFile(rendition string, entry int) string {
 	return library.SegmentFile(rendition, entry, proof.Sum(Segment(rendition, entry)))
 }
 
-// Write stores one pack, with an entry of the default ladder for each letter: s is a segment, d one after a discontinuity,
+// Write stores one pack, with an entry for each letter: s is a segment, d one after a discontinuity,
 // p one that lacks 240p, g a listed gap and l a lost segment. A final full stop makes the recording ready.
 func (w *Writer) Write(letters string) *Writer {
 	draft, ready := w.Draft(), false
-	draft.AddRungs(proof.DefaultLadder())
+	draft.AddRungs(w.Ladder)
 	draft.NoteDate(Written)
 	for i, letter := range letters {
 		if ready = letter == '.'; !ready {
@@ -104,7 +108,7 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 	e.Position, e.Listing.Time = proof.Position(firstPosition+number), prooftest.Time+2000*uint64(number)
 	blobs := map[proof.Hash][]byte{}
 	var outputs [][]byte
-	for _, rung := range proof.DefaultLadder() {
+	for _, rung := range w.Ladder {
 		if letter == 'p' && rung.Name == "240p" {
 			break
 		}
@@ -114,6 +118,9 @@ func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash
 			Name: rung.Name, Hash: proof.Sum(data), Bytes: uint32(len(data)), Width: 2 * rung.Height, Height: rung.Height, Codecs: "avc1.64001f",
 			ResultID: ResultID(rung.Name, number),
 		})
+		if slices.Contains(w.Substitutes, rung.Name) {
+			e.Listing.Renditions[len(outputs)-1].Flags = playlist.Substitute
+		}
 	}
 	signed := canon.Marshal(signers.Prove(w.Ref.Channel.Name, e.Position, true, outputs...))
 	e.Listing.Proof, blobs[proof.Sum(signed)] = proof.Sum(signed), signed
@@ -128,6 +135,9 @@ func (Owner) MayShow(*recording.Head) bool { return true }
 
 // Newest implements library.Recorder.
 func (Owner) Newest(recording.Channel) (ref recording.Ref, known bool) { return ref, false }
+
+// NextIsDue implements library.Recorder.
+func (Owner) NextIsDue(recording.Channel) bool { return false }
 
 // NewLibrary returns one that signs as the writers do. A reader that is no library.Recorder becomes an Owner.
 func NewLibrary(store *recording.Store, reader recording.Reader, ledger library.Ledger) *library.Library {
