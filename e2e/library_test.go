@@ -106,7 +106,7 @@ func TestARecordingSpansEveryBreakAndPlaysExactlyItsFrames(t *testing.T) {
 	require.Contains(t, n.tombola("verify", live.Playlist).ok(), "6 segments")
 
 	var clip manage.Recording
-	n.tombola("clip", "create", live.ID, "--start", "5s", "--end=-2s", "--json").into(&clip)
+	n.tombola("clip", "create", live.ID, "--start", "3s", "--end=-2s", "--json").into(&clip)
 	require.Equal(t, clip.ID, h.await("clip.ready/" + clip.ID)["clip"])
 	require.Equal(t, listed[60:300], frameHashes(t, clip.Playlist))
 	require.Equal(t, listed[60:300], frameHashes(t, clip.MP4))

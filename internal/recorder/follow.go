@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	callLimit = 5 * time.Second
+	callLimit = roster.CallLimit
 	// The feed comes from a node that has answered within answeredWithin, and whose replica is at most lagMs behind the best.
 	answeredWithin = 3 * roster.CallEvery
 	lagMs          = 2000

@@ -23,7 +23,10 @@ const (
 	CallEvery = 500 * time.Millisecond
 	// AbsentAfter is the silence after which a recorder's channels go to others.
 	AbsentAfter = 6 * CallEvery
+	// CallLimit is how long a recorder waits for an answer.
+	CallLimit = 5 * time.Second
 	// A node that has heard nobody for warmUp, as after a start or a pause, listens for as long before it judges who is absent.
+	// The time that the caller's slow link takes does not count.
 	warmUp = 3 * CallEvery
 	// diskPatience is how long others wait for an absent recorder that has the only copy of a segment on its disk.
 	diskPatience = 5 * time.Minute
@@ -50,6 +53,8 @@ type member struct {
 	*pb.Recorder
 	// It has been heard from arrived until heard, and was never absent between.
 	arrived, heard time.Time
+	// roundTrip is by how much more than CallEvery its last two calls were apart.
+	roundTrip time.Duration
 	// progress is nil if its last call had none.
 	progress map[recording.Channel]*pb.Progress
 	// hearsay says that it was another node that last heard it.
@@ -77,17 +82,29 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 	if err := r.admit(m, store); err != nil {
 		return err
 	}
-	if last := r.members[name]; last != nil && !last.absent() {
-		m.arrived = last.arrived
+	silence := m.heard.Sub(r.lastCall)
+	if last := r.members[name]; last != nil {
+		m.follow(last)
+		silence -= last.roundTrip
 	}
 	r.noteSilent(call.Silent)
-	if m.heard.Sub(r.lastCall) > warmUp {
+	if silence > warmUp {
 		r.listeningSince, r.unwatched = m.heard, min(r.unwatched+min(m.heard.Sub(r.lastCall), longestBreak), longestBreak)
 	}
 	if r.members[name], r.lastCall = m, m.heard; m.heard.Sub(r.listeningSince) < warmUp {
 		return errWarmingUp
 	}
 	return nil
+}
+
+// follow takes what is known from the recorder's last call.
+func (m *member) follow(last *member) {
+	if !last.absent() {
+		m.arrived = last.arrived
+	}
+	if beyond := m.heard.Sub(last.heard) - CallEvery; beyond <= CallLimit {
+		m.roundTrip = max(beyond, 0)
+	}
 }
 
 // noteSilent learns of recorders that went on for longer than this node heard them, so that it does not know what they hold.

@@ -51,3 +51,17 @@ func TestTheLedgersRecordOfTheStoreOutlastsAllRecorders(t *testing.T) {
 	require.Equal(t, "a", r.Recorders()[0].StoreId)
 	require.ErrorIs(t, r.Hear("one", call("s3://moved", "a"), store), errWarmingUp)
 }
+
+func TestARecorderOnASlowLinkIsNotTakenForAPauseOfTheNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, interval := range []time.Duration{1600 * time.Millisecond, 5 * time.Second} {
+			r := New()
+			for i := range 10 {
+				if err := r.Hear("one", call("s3://a", "a"), nil); i >= 2 {
+					require.NoError(t, err, "call %d of one every %v", i, interval)
+				}
+				time.Sleep(interval)
+			}
+		}
+	})
+}
