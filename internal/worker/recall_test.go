@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -36,6 +37,24 @@ func TestResultIsKeptForTheNextLinkUntilItIsRead(t *testing.T) {
 
 	next.send(work.KindRepay, &work.Repay{Task: lost.ID, Pay: *s.pay(o, o.Tasks[0].Profile, 2000)})
 	require.Eventually(t, func() bool { return w.summary().Pending == 4 }, time.Minute, time.Millisecond)
+}
+
+func TestAResultThatIsHandedInAgainCountsOnce(t *testing.T) {
+	w := newWorker(t)
+	g := w.gateway("gateway-1")
+	stop, wait := w.start()
+	s := g.welcome()
+	o := s.assign(1)
+	lost, _ := s.result()
+	for range 2 {
+		s.conn.Close()
+		s = g.welcome()
+		s.send(work.KindRecall, &work.Cancel{ID: lost.ID})
+		s.result()
+	}
+	stop()
+	require.NoError(t, wait())
+	require.Equal(t, wallet.Totals{Jobs: 1, Expected: o.price(o.Tasks[0].Profile, 2000)}, w.summary().Totals)
 }
 
 func TestResultThatNeverLeftIsKeptThroughItsGatewaysAbsence(t *testing.T) {
