@@ -145,10 +145,10 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The network's fund is empty, and owes refunds. Fill it with `tombola fund add`."}
       - alert: TombolaRefundsAwaitApproval
-        expr: max(tombola_ledger_fund_unapproved) > 0
+        expr: max(tombola_ledger_fund_unapproved) > 0 or max(tombola_ledger_arrears) > 0
         for: 24h
         labels: {severity: ticket}
-        annotations: {summary: "Refunds have waited a day for approval. `tombola fund show` lists the accounts."}
+        annotations: {summary: "Refunds, or workers' arrears, have waited a day for approval. `tombola fund show` lists the accounts."}
       - alert: TombolaTooMuchRerun
         expr: sum(rate(tombola_gateway_runs_total[10m])) > 1.3 * sum(rate(tombola_gateway_runs_total{purpose="first"}[10m]))
         for: 15m

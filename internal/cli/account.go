@@ -34,7 +34,7 @@ func (r accountResult) Print(w io.Writer) {
 	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap, "New channels", describeLimits(r.Limits),
 		"Deposit", r.Deposit, "Reserve", r.Reserve, "In escrow", r.Escrow, "Unlocking", r.Unlocking,
 		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Repaid", r.Repaid, "Owed", describeOwed(r.Owed, r.Unapproved),
-		"Denied", unlessZero(r.Denied), "Advanced", unlessZero(r.Advanced), "Trusted", unlessZero(r.Trusted),
+		"Denied", unlessZero(r.Denied), "Advanced", unlessZero(r.Advanced), "Arrears", unlessZero(r.Arrears), "Trusted", unlessZero(r.Trusted),
 		"Pledges sold", unlessZero(r.PledgesSold), "Pledges won", unlessZero(r.PledgesWon),
 		"Withdrawn", r.Withdrawn, "Debt", debt(r.Debt), "Frozen", frozen(r.Frozen))
 	printFormerOwners(w, r.FormerOwners)

@@ -14,7 +14,7 @@ type fundCommands struct {
 	Add      fundAdd      `cmd:"" help:"Add money. It first repays what is owed and approved."`
 	Withdraw fundWithdraw `cmd:"" help:"Take money out."`
 	Limit    fundLimit    `cmd:"" help:"Set what an account gets without approval."`
-	Approve  fundApprove  `cmd:"" help:"Approve refunds that an account is owed."`
+	Approve  fundApprove  `cmd:"" help:"Approve refunds that an account is owed, and then an advance for its arrears."`
 	Deny     fundDeny     `cmd:"" help:"Deny refunds that wait for approval, for good."`
 	Trust    fundTrust    `cmd:"" help:"Repay an account's later refunds without approval. Only for one that runs no workers."`
 	Distrust fundDistrust `cmd:"" help:"Undo that."`
@@ -24,11 +24,10 @@ type fundResult manage.Fund
 
 func (r fundResult) Print(w io.Writer) {
 	l := r.Limits
-	lines(w, "Balance", r.Balance, "Owed", describeOwed(r.Owed, r.Unapproved), "Advanced", r.Advanced,
+	lines(w, "Balance", r.Balance, "Owed", describeOwed(r.Owed, r.Unapproved), "Advanced", r.Advanced, "Arrears", unlessZero(r.Arrears),
 		"Funded in all", r.Funded, "From forfeits", r.Forfeits, "Repaid", r.Repaid, "Denied", r.Denied, "Withdrawn", r.Withdrawn,
 		"Pledges sold", unlessZero(r.PledgesSold), "Pledges won", unlessZero(r.PledgesWon),
-		"Without approval", fmt.Sprintf("%d plus %d%% of an account's charges, at a rate of up to %d", *l.Allowance, *l.SharePercent, *l.MaxRate),
-		"Largest advance", *l.MaxAdvance)
+		"Without approval", fmt.Sprintf("%d plus %d%% of an account's charges, at a rate of up to %d", *l.Allowance, *l.SharePercent, *l.MaxRate))
 }
 
 func describeOwed(owed, unapproved uint64) string {
@@ -42,10 +41,10 @@ type fundStatement manage.FundStatement
 
 func (r fundStatement) Print(w io.Writer) {
 	if fundResult(r.Fund).Print(w); len(r.Accounts) > 0 {
-		fmt.Fprintln(w, "\nACCOUNT\tOWED\tUNAPPROVED\tADVANCED\tPAID\tREPAID")
+		fmt.Fprintln(w, "\nACCOUNT\tOWED\tUNAPPROVED\tADVANCED\tPAID\tREPAID\tARREARS")
 	}
 	for _, a := range r.Accounts {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\n", a.Name, a.Owed, a.Unapproved, a.Advanced, a.Paid, a.Repaid)
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%d\n", a.Name, a.Owed, a.Unapproved, a.Advanced, a.Paid, a.Repaid, a.Arrears)
 	}
 }
 

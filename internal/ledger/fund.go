@@ -32,10 +32,14 @@ var (
 	fundUnapprovedGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_ledger_fund_unapproved", Help: "Those of them that wait for approval.",
 	})
+	arrearsGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_arrears", Help: "What dry accounts owe workers for results that were handed in late.",
+	})
 )
 
 func gaugeFund(f *pb.Fund) {
 	fundBalanceGauge.Set(float64(f.Balance))
 	fundOwedGauge.Set(float64(f.Owed))
 	fundUnapprovedGauge.Set(float64(f.Unapproved))
+	arrearsGauge.Set(float64(f.Arrears))
 }

@@ -15,7 +15,7 @@ type fundTransfer struct {
 
 type refundReview struct {
 	ID      string `json:"id" minLength:"1" maxLength:"128" doc:"Your reference. A repeat with the same one changes nothing."`
-	Approve uint64 `json:"approve,omitempty" maximum:"4611686018427387904" doc:"With deny, at most the account's unapproved."`
+	Approve uint64 `json:"approve,omitempty" maximum:"4611686018427387904" doc:"With deny, at most the account's unapproved. Any more is advanced for its arrears."`
 	Deny    uint64 `json:"deny,omitempty" maximum:"4611686018427387904"`
 	Trusted *bool  `json:"trusted,omitempty" doc:"The later refunds of a trusted account need no approval."`
 }

@@ -27,6 +27,7 @@ type Account struct {
 	Denied     uint64 `json:"denied" doc:"Refunds that staff have denied."`
 	Trusted    bool   `json:"trusted" doc:"Its refunds need no approval."`
 	Advanced   uint64 `json:"advanced" doc:"What the fund lent it, while it was dry, for results that were handed in late. It is taken from its next deposit."`
+	Arrears    uint64 `json:"arrears" doc:"What it owes workers for such results, where the fund lent nothing. It is paid from its next money, or once staff approve."`
 
 	PledgesSold uint64 `json:"pledges_sold" doc:"What the fund paid for void tickets that were pledged for advances."`
 	PledgesWon  uint64 `json:"pledges_won" doc:"The prizes that those tickets won for the fund."`
@@ -69,7 +70,7 @@ func describeAccount(a *pb.Account) Account {
 		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
 		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn, Debt: a.Debt, Frozen: a.Frozen,
 		Repaid: a.Repaid, Owed: a.Owed, Unapproved: a.Unapproved, Denied: a.Denied, Trusted: a.Trusted, Advanced: a.Advanced,
-		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon,
+		PledgesSold: a.PledgesSold, PledgesWon: a.PledgesWon, Arrears: a.Arrears,
 		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
 	for _, o := range a.FormerOwners {

@@ -17,6 +17,7 @@ type Fund struct {
 	Unapproved uint64     `json:"unapproved" doc:"The part of owed that waits for approval."`
 	Denied     uint64     `json:"denied"`
 	Advanced   uint64     `json:"advanced" doc:"Lent to dry accounts, to pay for results that were handed in late."`
+	Arrears    uint64     `json:"arrears" doc:"What dry accounts owe workers for such results, where the fund lent nothing."`
 	Limits     FundLimits `json:"limits" doc:"What an account gets without approval, unless it is trusted."`
 
 	PledgesSold uint64 `json:"pledges_sold" doc:"What the fund paid for void tickets that were pledged for advances."`
@@ -28,12 +29,11 @@ type FundLimits struct {
 	MaxRate      *uint32 `json:"max_rate,omitempty" maximum:"4294967295" doc:"A prize is repaid as if its worker had asked at most this rate." help:"Repay a prize as if its worker had asked at most this rate." placeholder:"N"`
 	SharePercent *uint32 `json:"share_percent,omitempty" maximum:"100" doc:"An account's refunds may reach this share of its charges, plus the allowance." help:"Let an account's refunds reach this share of its charges, plus the allowance." placeholder:"N"`
 	Allowance    *uint64 `json:"allowance,omitempty" maximum:"4611686018427387904" help:"The refunds that an account may have beyond its share." placeholder:"N"`
-	MaxAdvance   *uint64 `json:"max_advance,omitempty" maximum:"4611686018427387904" doc:"The most that is lent to one dry account with no pledge, after the ledger was out of reach." help:"The most that is lent to one dry account with no pledge." placeholder:"N"`
 }
 
 // Record returns the limits as the ledger takes them.
 func (l FundLimits) Record() *pb.FundLimits {
-	return &pb.FundLimits{MaxRate: l.MaxRate, SharePercent: l.SharePercent, Allowance: l.Allowance, MaxAdvance: l.MaxAdvance}
+	return &pb.FundLimits{MaxRate: l.MaxRate, SharePercent: l.SharePercent, Allowance: l.Allowance}
 }
 
 // DescribeFund takes the results of any call that returns the fund.
@@ -45,14 +45,14 @@ func DescribeFund(f *pb.Fund, err error) (Fund, error) {
 	return Fund{
 		Balance: f.Balance, Funded: f.Funded, Withdrawn: f.Withdrawn, Forfeits: f.Forfeits, Repaid: f.Repaid,
 		Owed: f.Owed, Unapproved: f.Unapproved, Denied: f.Denied, Advanced: f.Advanced, PledgesSold: f.PledgesSold, PledgesWon: f.PledgesWon,
-		Limits: FundLimits{l.MaxRate, l.SharePercent, l.Allowance, l.MaxAdvance},
+		Arrears: f.Arrears, Limits: FundLimits{l.MaxRate, l.SharePercent, l.Allowance},
 	}, nil
 }
 
 // A FundStatement is the fund, with the accounts that it has business with.
 type FundStatement struct {
 	Fund
-	Accounts []Account `json:"accounts" doc:"Those that are owed anything or have an advance, at most 1,000, the most owed first."`
+	Accounts []Account `json:"accounts" doc:"Those that are owed anything, or have an advance or arrears, at most 1,000, the most owed first."`
 }
 
 // FundStatement needs the admin's key.

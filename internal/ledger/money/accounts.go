@@ -28,6 +28,8 @@ type account struct {
 	withdrawals       int
 	// awaitingCharge is the part of Paid that is neither charged nor refunded yet.
 	awaitingCharge uint64
+	// unpaid holds the orders that make up Arrears, oldest first.
+	unpaid []*moneyv1.UnpaidOrder
 }
 
 func (a *account) scope() string { return accountScope + a.Name }
@@ -87,7 +89,7 @@ func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*
 		a.Deposit += r.Deposit
 		a.Reserve += r.Reserve
 		a.Funded += r.Deposit + r.Reserve
-		s.collectAdvance(a)
+		s.collectDues(a)
 		s.countChange(inLogs4And5)
 		s.feed.touch(a.Account)
 		return nil

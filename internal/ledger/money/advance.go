@@ -64,16 +64,6 @@ func (s *state) canPledge(b *book, pledge *pb.Slice) bool {
 
 func endOf(s *pb.Slice) uint64 { return s.Offset + s.Size }
 
-// lendsUnpledged is for a result whose gateway could not reach the ledger in time to pledge its ticket.
-func (s *state) lendsUnpledged(a *account, lateWorker []byte, amount uint64) bool {
-	w, err := s.worker(lateWorker)
-	if err != nil {
-		return false
-	}
-	limits := s.fund.Limits
-	return a.Trusted || a.Advanced+amount <= limits.GetMaxAdvance() && s.highestRate(w) <= uint64(limits.GetMaxRate())
-}
-
 // buyPledges is for a drawn book whose voids are final, and reports whether the fund has won it.
 // A pledged ticket that stands is its worker's. Its advance is then not spent, and comes back through the deposit.
 func (s *state) buyPledges(b *book) (won bool) {
@@ -96,6 +86,7 @@ func (s *state) buyPledges(b *book) (won bool) {
 		s.fund.PledgesWon += b.Prize
 		s.fund.Balance += b.Prize
 	}
+	s.payArrears(a)
 	s.feed.touch(a.Account)
 	return won
 }
@@ -114,11 +105,13 @@ func (s *state) payForPledge(a *account, price uint64) uint64 {
 	return price
 }
 
-// collectAdvance follows every payment into an account's deposit.
-func (s *state) collectAdvance(a *account) {
+// collectDues follows every payment into an account's deposit or reserve.
+// The fund comes first, since the money may be its own advance, and the arrears those of the tenant's workers.
+func (s *state) collectDues(a *account) {
 	amount := min(a.Advanced, a.Deposit)
 	a.Deposit -= amount
 	a.Advanced -= amount
 	s.fund.Advanced -= amount
 	s.fund.Balance += amount
+	s.payArrears(a)
 }

@@ -53,7 +53,7 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 		case err != nil:
 			sale.Refusal = err.Error()
 		case b == nil:
-			sale.NoFunds = true
+			sale.NoFunds, sale.InArrears = true, s.keepAsArrears(r.Run, order)
 		default:
 			sale.Book, sale.FromReserve = canon.Marshal(b.statement()), b.FromReserve
 		}
@@ -74,6 +74,8 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 		return nil, fmt.Errorf("a book's id has %d bytes, not %d", len(ticket.BookID{}), len(order.Id))
 	case a == nil:
 		return nil, fmt.Errorf("there is no account %.80q", order.Account)
+	case a.hasUnpaid(order.Id):
+		return nil, nil
 	case order.Least == 0 || order.Least > order.Most:
 		return nil, fmt.Errorf("least (%d) must be from 1 to most (%d)", order.Least, order.Most)
 	case order.Draw <= s.round || order.Draw-s.round > s.rules.BookRounds:
@@ -104,10 +106,15 @@ func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book
 	}
 	b.Prize = prize(*funds, shares, order.Least, order.Most)
 	*funds -= b.Prize
+	s.openBook(a, b)
+	return b, nil
+}
+
+// openBook escrows one whose prize has been taken from its account.
+func (s *state) openBook(a *account, b *book) {
 	a.Escrow += b.Prize
 	s.books[ticket.BookID(b.Id)] = b
 	s.file(b, b.Draw)
-	return b, nil
 }
 
 // source returns the funds that a book's prize comes from and goes back to.
@@ -164,7 +171,7 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 func (s *state) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
 	*a.source(b) += b.Prize
-	s.collectAdvance(a)
+	s.collectDues(a)
 	s.countChange(inLogs5)
 	s.feed.touch(a.Account)
 }

@@ -29,12 +29,23 @@ func (b *book) awaitsCharge() bool {
 	return b.State != pb.Book_STATE_RETURNED && (b.Charge == pb.Book_CHARGE_OPEN || b.Charge == pb.Book_CHARGE_FLAGGED)
 }
 
-// payer is who gets a share of the winner's bond, if that is forfeited.
-func (b *book) payer() string {
-	if b.Charge == pb.Book_CHARGE_REFUNDED {
-		return fundPayer
+// A payer gets a share of a winner's bond, if that is forfeited: the account that paid a prize, or the fund once that is refunded.
+type payer struct {
+	account  string
+	refunded bool
+}
+
+func (b *book) payer() payer { return payer{b.Account, b.Charge == pb.Book_CHARGE_REFUNDED} }
+
+// shareOf returns a payer's share of a bond, with no amount yet.
+func (s *state) shareOf(p payer) *moneyv1.Convict_Refund {
+	switch {
+	case !p.refunded:
+		return &moneyv1.Convict_Refund{Account: p.account}
+	case !s.since(version7):
+		return &moneyv1.Convict_Refund{Account: fundPayer}
 	}
-	return b.Account
+	return &moneyv1.Convict_Refund{Account: fundPayer, PaidBy: p.account}
 }
 
 // hideCharge is for a book that is not drawn yet, whose charge would tell which tickets can win.
@@ -76,9 +87,9 @@ func (s *state) refundPrize(b *book) {
 	s.owe(a, b, s.approvedPart(a, b, w))
 	w.forgetPrize(b)
 	s.mark(b, pb.Book_CHARGE_REFUNDED)
-	w.paidBy[fundPayer] += b.Prize
+	w.paidBy[b.payer()] += b.Prize
 	if convict := s.convicts[string(w.Key)]; convict != nil {
-		moveShareToFund(convict, b)
+		s.moveShareToFund(convict, b)
 	}
 }
 
@@ -97,16 +108,16 @@ func (s *state) refundPrizesOf(w *worker) {
 }
 
 // moveShareToFund gives the fund the share of a held bond that was set aside for a prize.
-func moveShareToFund(convict *moneyv1.Convict, b *book) {
+func (s *state) moveShareToFund(convict *moneyv1.Convict, b *book) {
 	i := slices.IndexFunc(convict.Refunds, func(r *moneyv1.Convict_Refund) bool { return r.Account == b.Account && r.Paid >= b.Prize })
 	if i < 0 {
 		return
 	}
-	from := convict.Refunds[i]
-	share := scale(from.Amount, b.Prize, from.Paid)
-	from.Amount -= share
-	from.Paid -= b.Prize
-	convict.Refunds = append(convict.Refunds, &moneyv1.Convict_Refund{Account: fundPayer, Amount: share, Paid: b.Prize})
+	from, to := convict.Refunds[i], s.shareOf(b.payer())
+	to.Amount, to.Paid = scale(from.Amount, b.Prize, from.Paid), b.Prize
+	from.Amount -= to.Amount
+	from.Paid -= to.Paid
+	convict.Refunds = append(convict.Refunds, to)
 }
 
 // scale returns amount × part / whole. The part must be at most the whole.

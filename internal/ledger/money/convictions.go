@@ -2,7 +2,7 @@ package money
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -102,16 +102,22 @@ func (s *state) noteEvidence(w *worker, id []byte) bool {
 // They are worked out at the conviction, because the ledger forgets payments long before a hold ends.
 func (s *state) refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 	var paid uint64
-	for _, amount := range w.paidBy {
+	for p, amount := range w.paidBy {
+		share := s.shareOf(p)
+		at, found := slices.BinarySearchFunc(all, share, func(a, b *moneyv1.Convict_Refund) int {
+			return cmp.Or(cmp.Compare(a.Account, b.Account), cmp.Compare(a.PaidBy, b.PaidBy))
+		})
+		if !found {
+			all = slices.Insert(all, at, share)
+		}
+		all[at].Paid += amount
 		paid += amount
 	}
 	pool := min(paid, w.Bond/2)
-	for _, name := range slices.Sorted(maps.Keys(w.paidBy)) {
-		refund := &moneyv1.Convict_Refund{Account: name, Amount: scale(w.paidBy[name], pool, paid)}
-		if s.since(version6) {
-			refund.Paid = w.paidBy[name]
+	for _, share := range all {
+		if share.Amount = scale(share.Paid, pool, paid); !s.since(version6) {
+			share.Paid = 0
 		}
-		all = append(all, refund)
 	}
 	return all
 }
@@ -124,14 +130,13 @@ func (s *state) forfeit(c *pb.Conviction, w *worker) {
 		amount := min(refund.Amount, w.Bond-c.Refunded)
 		c.Refunded += amount
 		if refund.Account == fundPayer {
-			s.fund.Balance += amount
-			s.fund.Forfeits += amount
+			s.takeBondShare(refund.PaidBy, amount)
 			continue
 		}
 		a := s.accounts[refund.Account]
 		a.Deposit += amount
 		a.Refunded += amount
-		s.collectAdvance(a)
+		s.collectDues(a)
 		s.feed.touch(a.Account)
 	}
 	delete(s.convicts, string(w.Key))

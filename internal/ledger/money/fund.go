@@ -31,8 +31,12 @@ func newFund() fund {
 	return fund{Fund: &pb.Fund{Limits: limits}, creditors: map[string]*account{}}
 }
 
-func (s *state) restoreFund(stored *pb.Fund) {
+func (s *state) restoreFund(stored *pb.Fund, arrears []*moneyv1.UnpaidOrder) {
 	s.fund.Fund = cmp.Or(stored, s.fund.Fund)
+	for _, u := range arrears {
+		a := s.accounts[u.Order.Account]
+		a.unpaid = append(a.unpaid, u)
+	}
 	for name, a := range s.accounts {
 		if a.Owed > a.Unapproved {
 			s.fund.creditors[name] = a
@@ -40,12 +44,12 @@ func (s *state) restoreFund(stored *pb.Fund) {
 	}
 }
 
-// Fund returns the fund, and the accounts that it owes or has advanced anything.
+// Fund returns the fund, and the accounts that are owed anything, or have an advance or arrears.
 func (m *Machine) Fund() (*pb.GetFundResponse, error) {
 	return read(m, func() (*pb.GetFundResponse, error) {
 		var accounts []*pb.Account
 		for _, a := range m.accounts {
-			if a.Owed > 0 || a.Advanced > 0 {
+			if a.Owed > 0 || a.Advanced > 0 || a.Arrears > 0 {
 				accounts = append(accounts, a.Account)
 			}
 		}
@@ -93,23 +97,31 @@ func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb
 func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
+		// What is approved beyond the account's refunds is advanced for its arrears.
+		approved := min(r.Approve, a.Unapproved-min(r.Deny, a.Unapproved))
+		advance := r.Approve - approved
 		switch {
 		case r.Approve == 0 && r.Deny == 0 && r.Trusted == nil:
 			return Refuse(Invalid, "the request changes nothing; give an amount to approve or deny, or say whether the account is trusted")
-		case r.Approve > a.Unapproved || r.Deny > a.Unapproved-r.Approve:
+		case r.Deny > a.Unapproved || advance > 0 && a.Arrears == 0:
 			return Refuse(Unmet, "only %d of what account %q is owed waits for approval", a.Unapproved, a.Name)
+		case advance > a.Arrears:
+			return Refuse(Unmet, "account %q has only %d of refunds and %d of arrears to approve", a.Name, a.Unapproved, a.Arrears)
+		case advance > 0 && r.Approve > s.fund.Balance:
+			return Refuse(Unmet, "the fund has only %d, and arrears are advanced at once; add to it first", s.fund.Balance)
 		}
 		if r.Trusted != nil {
 			a.Trusted = *r.Trusted
 		}
-		a.Unapproved -= r.Approve + r.Deny
-		s.fund.Unapproved -= r.Approve + r.Deny
+		a.Unapproved -= approved + r.Deny
+		s.fund.Unapproved -= approved + r.Deny
 		a.Owed -= r.Deny
 		s.fund.Owed -= r.Deny
 		a.Denied += r.Deny
 		s.fund.Denied += r.Deny
 		a.OwedToReserve = min(a.OwedToReserve, a.Owed)
 		s.repay(a)
+		s.advanceForArrears(a, advance)
 		return nil
 	})
 }
@@ -150,6 +162,26 @@ func (s *state) owe(a *account, b *book, approved uint64) {
 	s.repay(a)
 }
 
+// takeBondShare gives the fund its share of a forfeited bond, for prizes that an account paid first.
+// As far as staff have denied that account's refunds, or have yet to approve them, the fund bore nothing, and passes the share on.
+func (s *state) takeBondShare(paidBy string, share uint64) {
+	s.fund.Balance += share
+	s.fund.Forfeits += share
+	a := s.accounts[paidBy]
+	if a == nil {
+		return // A conviction before version 7 names none.
+	}
+	denied := min(share, a.Denied)
+	a.Denied -= denied
+	s.fund.Denied -= denied
+	a.Owed += denied
+	s.fund.Owed += denied
+	unapproved := min(share-denied, a.Unapproved)
+	a.Unapproved -= unapproved
+	s.fund.Unapproved -= unapproved
+	s.repay(a)
+}
+
 func (s *state) repayCreditors() {
 	if s.fund.Balance == 0 {
 		return
@@ -173,7 +205,7 @@ func (s *state) repay(a *account) {
 	a.OwedToReserve -= toReserve
 	a.Reserve += toReserve
 	a.Deposit += amount - toReserve
-	s.collectAdvance(a)
+	s.collectDues(a)
 	if a.Owed > a.Unapproved {
 		s.fund.creditors[a.Name] = a
 	} else {

@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 // fundRules remember a book for a while after its refund.
@@ -68,7 +67,9 @@ func checkFund(t require.TestingT, all *pb.InspectResponse) {
 		require.LessOrEqual(t, max(a.Unapproved, a.OwedToReserve), a.Owed)
 		require.LessOrEqual(t, a.Refunded+a.Repaid+a.Owed+a.Denied, a.Paid, "an account gets back more than it paid")
 		require.True(t, a.Advanced == 0 || a.Deposit == 0, "an advance is left beside a deposit")
+		sums.Arrears += a.Arrears
 	}
+	require.Equal(t, sums.Arrears, f.Arrears)
 	require.Equal(t, []uint64{sums.Repaid, sums.Owed, sums.Denied, sums.Unapproved, sums.Advanced}, []uint64{f.Repaid, f.Owed, f.Denied, f.Unapproved, f.Advanced})
 	require.Equal(t, []uint64{sums.PledgesSold, sums.PledgesWon}, []uint64{f.PledgesSold, f.PledgesWon})
 	require.LessOrEqual(t, f.Balance, all.Funded, "the fund went below zero")
@@ -101,12 +102,6 @@ func (s *story) useFund(t *rapid.T) {
 			s.books = append(s.books, late)
 		}
 	}
-}
-
-func (w *world) lateOrder(account, worker string, price uint64) *pb.BuyBooksRequest_Order {
-	order := w.order(account, price, price)
-	order.LateWorker = key(worker)
-	return order
 }
 
 func TestAnAccountBearsOnlyThePrizesWhoseTicketsAreCharged(t *testing.T) {
@@ -289,41 +284,28 @@ func TestTheFundGetsTheShareOfABondForAPrizeThatItRefunds(t *testing.T) {
 	}
 }
 
-func TestADryAccountIsAdvancedThePriceOfAResultWhosePledgeTheLedgerMissed(t *testing.T) {
-	w := newWorld(t, fundRules())
-	w.addAccount("dry", 40, 0)
-	require.Nil(t, w.buy("g0", w.lateOrder("dry", "w0", 240)), "the fund is empty")
-	w.fill(funds)
-	require.Nil(t, w.buy("g0", w.order("dry", 240, 240)), "no new job is paid by the fund")
-
-	late := stub(w.buy("g0", w.lateOrder("dry", "w0", 240)), "w0", 0, 240)
-	w.lodge(late)
-	w.mark(pb.Book_CHARGE_CHARGED, late)
-	w.advance(1)
-	require.EqualValues(t, 240, w.worker("w0").Won)
-	require.EqualValues(t, 200, w.account("dry").Advanced)
-
-	w.must(admin, &pb.FundAccountRequest{RequestId: w.id(), Account: "dry", Deposit: 1000})
-	require.EqualValues(t, 800, w.account("dry").Deposit)
-	require.EqualValues(t, funds, w.inspect().Fund.Balance)
-}
-
-func TestAdvancesWithNoPledgeAreBounded(t *testing.T) {
-	w := newWorld(t, fundRules())
-	w.fill(funds)
-	w.limit(&pb.FundLimits{MaxAdvance: new(uint64(500))})
-	w.addAccount("dry", 1, 0)
-	w.must(as("op"), w.join("op", "w1", 201))
-	require.Nil(t, w.buy("g0", w.lateOrder("dry", "w1", 100)), "its worker is too dear")
-	var books []*ticket.Book
-	for range 5 {
-		books = append(books, w.buy("g0", w.lateOrder("dry", "w0", 100)))
+func TestAnAccountGetsTheShareOfABondForAPrizeWhoseRefundIsNotApproved(t *testing.T) {
+	for _, deniedAt := range []string{"before the conviction", "during the hold", "never"} {
+		for _, beforeConviction := range []uint64{0, money.ChargeRounds(fundRules())} {
+			w := newWorld(t, fundRules())
+			w.fill(funds)
+			w.addAccount("repaid", funds, 0)
+			w.win("repaid", 300)
+			w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", 1000))
+			deny := func(at string) {
+				if waiting := w.account("acme").Unapproved; at == deniedAt && waiting > 0 {
+					w.must(admin, &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "acme", Deny: waiting})
+				}
+				require.NoError(t, w.m.Restore(w.m.Snapshot()))
+			}
+			w.advance(beforeConviction)
+			deny("before the conviction")
+			w.convict("w0")
+			w.awaitRefunds()
+			deny("during the hold")
+			w.advance(w.rules.HoldRounds)
+			w.requireRefunds(1000, 0, 0)
+			require.Equal(t, []uint64{funds, funds, funds}, []uint64{w.account("acme").Deposit, w.account("repaid").Deposit, w.inspect().Fund.Balance}, deniedAt)
+		}
 	}
-	require.NotContains(t, books, (*ticket.Book)(nil))
-	require.Nil(t, w.buy("g0", w.lateOrder("dry", "w0", 100)))
-	for _, book := range books {
-		w.must(gateway("g0"), voids(book, 0, 100))
-	}
-	require.EqualValues(t, funds, w.inspect().Fund.Balance)
-	require.EqualValues(t, 1, w.account("dry").Deposit)
 }

@@ -120,16 +120,26 @@ func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 		s.announce(g, incarnation.Start)
 	}
 	if r.Sequence > incarnation.Sequence {
-		if incarnation.Sequence = r.Sequence; s.since(version5) {
+		if incarnation.Sequence, incarnation.Answer = r.Sequence, nil; s.since(version5) {
 			incarnation.Unsettled = r.Unsettled
 		}
 		s.tally(r.Tallies)
-		for _, passed := range r.Passed {
-			if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {
-				w.Probation -= min(passed.Jobs, w.Probation)
-				s.feed.touch(w.Worker)
-			}
+		s.countPassed(r.Passed)
+	}
+	answer := s.void(r.Run, r.Voids)
+	if s.since(version7) && r.Sequence > 0 && r.Sequence == incarnation.Sequence {
+		// A repeat's books may have been paid out since, and their voids would then seem to have come too late.
+		incarnation.Answer = cmp.Or(incarnation.Answer, answer)
+		return incarnation.Answer
+	}
+	return answer
+}
+
+func (s *state) countPassed(all []*pb.ReportRequest_Passed) {
+	for _, passed := range all {
+		if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {
+			w.Probation -= min(passed.Jobs, w.Probation)
+			s.feed.touch(w.Worker)
 		}
 	}
-	return s.void(r.Run, r.Voids)
 }

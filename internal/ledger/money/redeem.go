@@ -94,7 +94,7 @@ func (s *state) award(b *book, w *worker, offset uint64) {
 	today := s.today(o)
 	today.Wins, today.Won = today.Wins+1, today.Won+b.Prize
 	w.Won += b.Prize
-	w.paidBy[b.Account] += b.Prize
+	w.paidBy[payer{account: b.Account}] += b.Prize
 	s.feed.touch(w.Worker)
 	s.countChange(inLogs5)
 }

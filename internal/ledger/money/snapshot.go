@@ -43,7 +43,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 	}
 	if m.format >= version6 {
 		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
-		live.Ingests = m.allIngests()
+		live.Ingests, live.Arrears = m.allIngests(), m.allArrears()
 	}
 	live.RecordingStore = m.recordingStore
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
@@ -174,7 +174,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.forgetting[f.Name] = f.Below
 	}
 	s.findDebtors()
-	s.restoreFund(snap.Fund)
+	s.restoreFund(snap.Fund, snap.Arrears)
 	s.countActive()
 	for _, runs := range snap.Runs {
 		s.gateways[runs.Gateway].incarnations = runs.Runs

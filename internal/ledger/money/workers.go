@@ -19,8 +19,8 @@ const (
 
 type worker struct {
 	*pb.Worker
-	// paidBy sums, by account, its prizes from the books that are still remembered.
-	paidBy map[string]uint64
+	// paidBy sums, by payer, its prizes from the books that are still remembered.
+	paidBy map[payer]uint64
 }
 
 func errBanned(w *worker) error {
@@ -85,7 +85,7 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 }
 
 func (s *state) addWorker(w *worker) {
-	w.paidBy = map[string]uint64{}
+	w.paidBy = map[payer]uint64{}
 	s.workers[proof.Key(w.Key)] = w
 	o := s.operators[w.Operator]
 	at, _ := slices.BinarySearchFunc(o.workers, w, func(a, b *worker) int { return bytes.Compare(a.Key, b.Key) })

@@ -13,6 +13,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -91,7 +92,7 @@ func command(caller *moneyv1.Caller, change proto.Message) *moneyv1.Command {
 
 func (w *world) do(caller *moneyv1.Caller, change proto.Message) money.Result {
 	cmd := command(caller, change)
-	cmd.UnixMs, cmd.Leadership = w.unixMs, w.leadership
+	cmd.Version, cmd.UnixMs, cmd.Leadership = version.Newest, w.unixMs, w.leadership
 	entry := money.Encode(cmd)
 	result := w.m.Apply(entry).(money.Result)
 	if w.applied != nil {
