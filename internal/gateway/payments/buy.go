@@ -198,15 +198,11 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 	var bought *v1.BuyBooksResponse
 	if len(orders) > 0 {
 		p.ordering = ticket.Round(slices.MinFunc(orders, func(a, b *v1.BuyBooksRequest_Order) int { return cmp.Compare(a.Draw, b.Draw) }).Draw)
-		began := time.Now()
 		// The client repeats the same orders until it has an answer, so no book is bought and lost.
 		p.unlocked(func() {
 			bought, err = p.ledger.BuyBooks(ctx, &v1.BuyBooksRequest{Run: p.incarnation[:], Orders: orders})
 		})
 		p.ordering = 0
-		if err != nil || time.Since(began) > slowPurchase {
-			p.delayCovers()
-		}
 	}
 	sales := append(bought.GetSales(), make([]*v1.BuyBooksResponse_Sale, len(orders))...)
 	for i, order := range orders {

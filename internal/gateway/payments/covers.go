@@ -12,19 +12,15 @@ import (
 // voidRounds is how long before its draw a ticket must be made void, so that a report tells the ledger in time.
 const voidRounds = ticket.WorkerMargin + 1
 
-// slowPurchase is how long the ledger may take to sell books before that counts as the network's trouble.
-const slowPurchase = time.Second
-
 // A cover keeps a debt's price in escrow, as a book of its own. Nothing else can spend that, and all of it goes back if the debt lapses.
 // A slice of a shared book would not do, since a void comes back only by the luck of the draw.
 type cover struct {
 	work.Debt
 	pool
-	// earned says that its result has come.
-	earned bool
-	// delayed says that the ledger has failed or been slow since its last book, so its pledges may have missed their draw.
-	// refused says that an order for it has come to nothing since then. Trouble after that is not why it has no book.
-	delayed, refused bool
+	// charge is set once the debt is earned and no book could pay it. The ledger is then asked to keep it, if it cannot sell one.
+	charge v1.Book_Charge
+	// inArrears says that it has.
+	inArrears bool
 }
 
 // pledges returns the slices that are void once the cover has its next book. The network's fund takes them for what the account lacks.
@@ -39,13 +35,6 @@ func (c *cover) pledges() []*v1.Stub {
 		}
 	}
 	return pledges
-}
-
-// delayCovers follows a purchase that failed, or took over slowPurchase.
-func (p *Payer) delayCovers() {
-	for _, c := range p.covers {
-		c.delayed = c.delayed || !c.refused
-	}
 }
 
 // SetAside covers these debts, and no others.
@@ -79,15 +68,25 @@ func (p *Payer) Repay(d work.Debt) *work.Pay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.covers[d]
-	if c != nil {
-		c.earned = true
-	}
-	if c == nil || len(c.books) == 0 {
+	if c == nil || len(c.books) == 0 && c.charge == v1.Book_CHARGE_UNSPECIFIED {
 		return p.issue(d.Account, d.Rerun, d.Price, d.First.Worker, d.First.Job)
+	} else if len(c.books) == 0 {
+		return nil // The ledger may be paying it.
 	}
 	delete(p.covers, d)
 	slice, _ := c.books[0].cut(d.Price, p.random) // It is the whole book.
 	return p.ticket(c.books[0], slice, d.First.Worker, d.First.Job)
+}
+
+// PutInArrears implements scheduler.Payer.
+func (p *Payer) PutInArrears(d work.Debt, charge v1.Book_Charge) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.covers[d]
+	if c != nil {
+		c.charge = charge
+	}
+	return c != nil && c.inArrears
 }
 
 // orderCovers leaves half of a request to the books of segments.
@@ -95,15 +94,15 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 	for _, c := range p.covers {
 		if len(orders) == maxOrders/2 || p.stopping {
 			break
-		} else if c.dry() || len(c.books) > 0 && !p.ending(c.books[0]) {
+		} else if c.inArrears || c.dry() || len(c.books) > 0 && !p.ending(c.books[0]) {
 			continue
 		}
 		order := &v1.BuyBooksRequest_Order{
 			Id: p.newID(), Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
 			Pledges: c.pledges(),
 		}
-		if c.earned && c.delayed {
-			order.LateWorker = c.First.Worker[:]
+		if c.charge != v1.Book_CHARGE_UNSPECIFIED && len(c.books) == 0 {
+			order.EarnedBy, order.Charge = c.First.Worker[:], c.charge
 		}
 		covers, orders = append(covers, c), append(orders, order)
 	}
@@ -112,13 +111,15 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 
 // takeCover ends a cover's order. The new book takes the place of one that is near its draw.
 func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
+	if c.inArrears = sale.GetInArrears(); c.inArrears {
+		p.countIssued(c.First.Worker, c.Price)
+	}
 	bought, ok := p.bought(sale)
 	if !ok {
-		c.refusedAt, c.refused = time.Now(), true
+		c.refusedAt = time.Now()
 		return
 	}
 	p.closePool(&c.pool, true)
-	c.delayed, c.refused = false, false
 	c.books = append(c.books, p.open(bought, 1, c.Account, sale))
 	p.closePool(&c.pool, p.stopping || p.covers[c.Debt] != c)
 }

@@ -96,42 +96,31 @@ func TestADryAccountPledgesItsVoidTicketsAndThenEachCover(t *testing.T) {
 	require.Equal(t, d.Price, s.Repay(d).Ticket.Size)
 }
 
-func TestTheFundIsAskedWithNoPledgeOnlyForAResultThatHasComeAfterTheLedgersTrouble(t *testing.T) {
-	for _, c := range []struct{ came, trouble bool }{{true, false}, {false, true}, {true, true}} {
-		synctest.Test(t, func(t *testing.T) {
-			s := newShop(0)
-			s.networkFund = 1e9
-			if c.trouble {
-				s.saleTakes = 2 * slowPurchase
-			}
-			s.SetAside([]work.Debt{debt})
-			s.sell()
-			if c.came {
-				require.Nil(t, s.Repay(debt))
-			}
-			time.Sleep(askAgainAfter)
-			s.sell()
-			if c.came && c.trouble {
-				require.Equal(t, debt.Price, s.Repay(debt).Ticket.Size)
-				require.Equal(t, 1e9-debt.Price, s.networkFund)
-			} else {
-				require.EqualValues(t, 1e9, s.networkFund)
-			}
-		})
-	}
-}
-
-func TestADebtThatWasRefusedInGoodTimeGainsNothingFromLaterTrouble(t *testing.T) {
+func TestOnlyAnEarnedDebtIsPutInArrearsAndItThenGetsNoTicket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newShop(0)
-		s.networkFund = 1e9
-		s.SetAside([]work.Debt{debt})
-		for range 3 {
-			s.sell()
-			require.Nil(t, s.Repay(debt))
-			s.saleTakes = 2 * slowPurchase
+		s.networkFund, s.saleTakes = 1e9, 2*time.Second
+		askAgain := func() {
 			time.Sleep(askAgainAfter)
+			s.SetAside([]work.Debt{debt})
+			s.Expect("acme", need)
+			s.sell()
 		}
+		askAgain()
+		askAgain()
+		require.Empty(t, s.arrears)
+		require.Nil(t, s.Repay(debt))
+		require.False(t, s.PutInArrears(debt, v1.Book_CHARGE_CHARGED))
+		askAgain()
+		askAgain()
+		s.funds = 1e6
+		askAgain()
+
+		require.Nil(t, s.Repay(debt), "it would be paid twice")
+		require.True(t, s.PutInArrears(debt, v1.Book_CHARGE_CHARGED))
+		require.Len(t, s.arrears, 1)
+		require.Equal(t, []any{debt.First.Worker[:], uint64(debt.Price), v1.Book_CHARGE_CHARGED}, []any{s.arrears[0].EarnedBy, s.arrears[0].Least, s.arrears[0].Charge})
+		require.EqualValues(t, debt.Price, s.tallies[debt.First.Worker].Value)
 		require.EqualValues(t, 1e9, s.networkFund)
 	})
 }

@@ -54,8 +54,8 @@ type Payer struct {
 	unsaid  map[*book][]*v1.Slice
 	tallies map[proof.Key]*v1.Tally
 	reports uint64
-	// saying holds the voids of the last report, until the ledger has acknowledged it.
-	saying []*v1.ReportRequest_Voids
+	// unanswered is the last report, until the ledger has acknowledged it.
+	unanswered *v1.ReportRequest
 	// standing holds the voids that it has lately not taken.
 	standing []lateVoids
 	// The ledger has been told that no more voids will come for draws before settled. ordering is the first draw of the books being bought, or 0.
@@ -169,10 +169,15 @@ func (p *Payer) issue(name string, rerun bool, price ticket.Amount, worker proof
 }
 
 func (p *Payer) ticket(b *book, slice ticket.Slice, worker proof.Key, job proof.Hash) *work.Pay {
-	pay, tally := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}, p.tallyOf(worker)
-	p.issued, p.unlodged = p.issued+slice.Size, append(p.unlodged, stub{Ticket: &pay.Ticket})
-	tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(slice.Size)
+	pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
+	p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
+	p.countIssued(worker, slice.Size)
 	return pay
+}
+
+func (p *Payer) countIssued(worker proof.Key, price ticket.Amount) {
+	tally := p.tallyOf(worker)
+	p.issued, tally.Tickets, tally.Value = p.issued+price, tally.Tickets+1, tally.Value+uint64(price)
 }
 
 // cut takes a slice of the oldest book that has room, and closes those before it.

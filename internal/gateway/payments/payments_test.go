@@ -32,6 +32,8 @@ type shop struct {
 	// pledged came with the last order that asked the fund, and saleTakes is how long the ledger takes to sell.
 	pledged   []*v1.Stub
 	saleTakes time.Duration
+	// arrears holds the orders that it has taken over.
+	arrears []*v1.BuyBooksRequest_Order
 
 	*Payer
 	// networkFund pays for late results once the others are dry.
@@ -46,6 +48,8 @@ type shop struct {
 	// cutOff fails reports, and paidOut makes their voids too late. unsettled is from the last that it took.
 	cutOff, paidOut bool
 	unsettled       uint64
+	// tallied holds the value of tickets in each report, by its sequence.
+	tallied map[uint64]uint64
 	// meanwhile, if set, runs while a lodging is on its way.
 	meanwhile func()
 }
@@ -54,6 +58,7 @@ type ledger struct{ *shop }
 
 func newShop(funds ticket.Amount) *shop {
 	s := &shop{funds: funds, sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{}, stubs: map[ticket.Ticket]bool{}}
+	s.tallied = map[uint64]uint64{}
 	s.Payer = New(ledger{s}, proof.Key{}, money.DefaultRules(), rand.NewPCG(1, 2), func(string, bool) {})
 	return s
 }
@@ -66,13 +71,15 @@ func (s ledger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooks
 		if order.GetRerun() && s.funds < ticket.Amount(order.GetLeast()) {
 			funds = &s.reserve
 		}
-		if len(order.GetLateWorker())+len(order.GetPledges()) > 0 && *funds < most {
+		if len(order.GetPledges()) > 0 && *funds < most {
 			funds, s.pledged = &s.networkFund, order.GetPledges()
 		}
 		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(most, cmp.Or(s.largestPrize, most), *funds), Draw: ticket.Round(order.GetDraw())}
 		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast()), FromReserve: funds == &s.reserve}
 		if reply.Sales = append(reply.Sales, sale); !sale.GetNoFunds() {
 			*funds, s.sold[b.ID], sale.Book = *funds-b.Prize, b, canon.Marshal(&b)
+		} else if sale.InArrears = len(order.GetEarnedBy()) > 0; sale.InArrears {
+			s.arrears = append(s.arrears, order)
 		}
 	}
 	return reply, nil
@@ -98,6 +105,9 @@ func (s ledger) Report(_ context.Context, r *v1.ReportRequest) (*v1.ReportRespon
 		return nil, io.EOF
 	}
 	s.largest, s.unsettled = max(s.largest, proto.Size(r)), r.GetUnsettled()
+	for _, t := range r.GetTallies() {
+		s.tallied[r.GetSequence()] += t.GetTally().GetValue()
+	}
 	reply := new(v1.ReportResponse)
 	for _, voids := range r.GetVoids() {
 		id := ticket.BookID(voids.GetBook())

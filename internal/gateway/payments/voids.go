@@ -55,7 +55,7 @@ func (p *Payer) Voided(t *ticket.Ticket) (pending, stands bool) {
 	has := func(v *v1.ReportRequest_Voids) bool {
 		return ticket.BookID(v.Book) == t.Book && slices.ContainsFunc(v.Slices, whole)
 	}
-	return slices.ContainsFunc(p.unsaid[p.books[t.Book]], whole) || slices.ContainsFunc(p.saying, has),
+	return slices.ContainsFunc(p.unsaid[p.books[t.Book]], whole) || slices.ContainsFunc(p.unanswered.GetVoids(), has),
 		slices.ContainsFunc(p.standing, func(l lateVoids) bool { return has(l.ReportRequest_Voids) })
 }
 
@@ -97,12 +97,8 @@ func (p *Payer) closePool(k *pool, all bool) {
 // first draw of a ticket that may yet be made void.
 func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) error {
 	for more := true; more; {
-		p.mu.Lock()
-		open := p.round + p.margin() + 1 // This covers the tickets that are issued after begin.
-		open = min(open, cmp.Or(p.ordering, open))
-		p.mu.Unlock()
-		request := begin()
-		more = p.fill(request, open)
+		var request *v1.ReportRequest
+		request, more = p.nextReport(begin)
 		reply, err := p.ledger.Report(ctx, request)
 		if err != nil {
 			return err
@@ -118,15 +114,25 @@ func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) erro
 	return nil
 }
 
-// fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
-func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
+// nextReport also reports whether another must follow. One that has no answer goes again as it was, since the ledger may have it.
+func (p *Payer) nextReport(begin func() *v1.ReportRequest) (request *v1.ReportRequest, more bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// The last report may have failed, or still be on its way as the gateway stops.
-	taken := 0
-	for _, voids := range p.saying {
-		request.Voids, taken = append(request.Voids, voids), taken+len(voids.Slices)
+	open := p.round + p.margin() + 1 // This covers the tickets that are issued after begin.
+	open = min(open, cmp.Or(p.ordering, open))
+	if p.unanswered == nil {
+		p.unlocked(func() { request = begin() })
 	}
+	if p.unanswered != nil { // A gateway that stops can begin two at once.
+		return p.unanswered, true
+	}
+	p.unanswered = request
+	return request, p.fill(request, open)
+}
+
+// fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
+func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
+	taken := 0
 	for b, voids := range p.unsaid {
 		if more = taken >= voidsPerReport; more {
 			open = min(open, b.Draw)
@@ -141,7 +147,7 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 		}
 		clear(p.tallies)
 	}
-	if p.saying = request.Voids; p.stopping && !more {
+	if p.stopping && !more {
 		open = 0 // The books are closed for good.
 	}
 	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
@@ -151,14 +157,15 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 func (p *Payer) acknowledged(request *v1.ReportRequest, untaken [][]byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if request != p.unanswered {
+		return
+	}
 	for _, voids := range request.Voids {
 		if slices.ContainsFunc(untaken, func(book []byte) bool { return bytes.Equal(book, voids.Book) }) {
 			p.standing = append(p.standing, lateVoids{voids, time.Now()})
 		}
 	}
-	if request.Sequence == p.reports {
-		p.saying, p.settled = nil, ticket.Round(cmp.Or(request.Unsettled, math.MaxUint64))
-	}
+	p.unanswered, p.settled = nil, ticket.Round(cmp.Or(request.Unsettled, math.MaxUint64))
 }
 
 // Close gives back what a stopping gateway has not spent. Without the ledger that cannot be done, and does not hold up the stop.

@@ -77,3 +77,19 @@ func TestAPayerKnowsWhichVoidsTheLedgerTook(t *testing.T) {
 		require.Equal(t, []bool{false, i == 1}, []bool{pending, stands})
 	}
 }
+
+// The ledger counts each sequence once, so a report that it may have had must keep its own.
+func TestAGatewayThatStopsSendsItsUnansweredReportAgain(t *testing.T) {
+	s := newShop(1e9)
+	s.Expect("acme", need)
+	s.sell()
+	s.Issue("acme", false, 200, proof.Key{}, proof.Hash{})
+	for i := range tallyEvery {
+		s.cutOff = i == tallyEvery-1
+		s.nextRound()
+	}
+	s.cutOff = false
+	require.NoError(t, s.Close(t.Context(), blank))
+	require.Equal(t, map[uint64]uint64{tallyEvery: 200}, s.tallied)
+	require.Zero(t, s.unsettled, "its last report follows")
+}

@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-// A bill holds a job's tickets, with those of its checks and hedges, until it is known who bears them.
+// A bill holds a job's earned tickets, with those of its checks and hedges, until it is known who bears them.
 // It does not point to its segment, since a late result can keep it for an hour.
 type bill struct {
 	tickets []*work.Pay
@@ -18,7 +19,7 @@ type bill struct {
 }
 
 // Bill charges the account for the segment's jobs of these renditions, and for those whose source is damaged. The other jobs get the
-// charge that is given. It also covers tickets that are issued later. If it is never called, the network's fund bears them all.
+// charge that is given. It also covers tickets that are earned later. If it is never called, the network's fund bears them all.
 func (s *Scheduler) Bill(seg *Segment, listed []string, others v1.Book_Charge) {
 	s.payroll.charge(seg, listed, others)
 }
@@ -29,17 +30,35 @@ func (p *payroll) charge(seg *Segment, listed []string, others v1.Book_Charge) {
 		if slices.Contains(listed, j.profile.Name) || j.bill.damaged && !seg.unwanted {
 			j.bill.charge = v1.Book_CHARGE_CHARGED
 		}
-		p.addToBill(j.bill, nil)
+		p.addToBill(j.bill)
 	}
 }
 
-// addToBill takes a new ticket, if there is one, and passes on all that the bill holds once its charge is known.
-func (p *payroll) addToBill(b *bill, pay *work.Pay) {
-	if pay != nil {
-		b.tickets = append(b.tickets, pay)
+// billEarned puts a task's tickets on its job's bill, once it is settled that they stand. A charge is final,
+// and a void that was to follow it would die with this gateway.
+func (p *payroll) billEarned(t *task) {
+	if !t.billed {
+		t.billed = true
+		p.addToBill(t.job.bill, t.tickets()...)
 	}
+}
+
+// addToBill passes on all that the bill holds, once its charge is known.
+func (p *payroll) addToBill(b *bill, earned ...*work.Pay) {
+	b.tickets = append(b.tickets, earned...)
 	if b.charge != v1.Book_CHARGE_UNSPECIFIED {
 		p.payer.Charge(b.tickets, b.charge)
 		b.tickets = nil
 	}
+}
+
+// price is that of an accepted job's ticket. A referee has none, so its output has the price of a worker's that it checked, or else of the default rate.
+func (j *job) price() ticket.Amount {
+	rate := min(ticket.DefaultRate, j.seg.RateCap)
+	if !j.accepted.worker.Referee {
+		rate = j.accepted.rate
+	} else if i := slices.IndexFunc(j.tasks, func(t *task) bool { return t.pay != nil }); i >= 0 {
+		rate = j.tasks[i].rate
+	}
+	return j.seg.final().Price(rate, j.profile)
 }

@@ -145,3 +145,80 @@ func TestResultThatCrossesItsCancelIsSampledAgain(t *testing.T) {
 	}
 	require.Greater(t, float64(refereed), tries*checkRate/2)
 }
+
+// The void of a cancelled task comes seconds later, and from memory. If the gateway dies first, only an uncharged ticket is repaid.
+func TestATicketIsNotChargedWhileItsCancelIsUnanswered(t *testing.T) {
+	for name, answer := range map[string]struct {
+		give   func(*fakeWorker, *fakeTask)
+		earned bool
+	}{
+		"no answer": {give: func(*fakeWorker, *fakeTask) {}},
+		"a result":  {give: (*fakeWorker).deliver, earned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := warm(t, 20)
+			o, holder, task := w.silenced()
+			w.until(t, func() bool { return o.done })
+			requireComplete(t, o)
+			require.False(t, w.void[task.Pay])
+			require.Zero(t, w.charges[task.Pay])
+
+			holder.onTime = onTimePerLate
+			answer.give(holder, task)
+			w.run(2 * cancelTimeout)
+			require.Equal(t, answer.earned, !w.void[task.Pay])
+			require.Equal(t, answer.earned, w.charges[task.Pay] == v1.Book_CHARGE_CHARGED)
+		})
+	}
+}
+
+func TestAJobThatARefereeCheckedHasThePriceOfItsTicket(t *testing.T) {
+	for _, rate := range []ticket.Rate{25, 200} {
+		w := alone(t)
+		w.everyWorker(func(f *fakeWorker) { f.Rate = rate })
+		from := len(w.tickets)
+		o := w.whole(0, func(o *outcome) { o.CheckPercent = 100 })
+		w.until(t, func() bool { return o.done })
+		requireComplete(t, o)
+		var price ticket.Amount
+		for i, out := range o.Outputs {
+			require.True(t, o.jobs[i].accepted.worker.Referee)
+			price += out.Price
+		}
+		require.Equal(t, w.standing(from), price)
+	}
+}
+
+func (w *world) PutInArrears(work.Debt, v1.Book_Charge) bool { return false }
+
+// arrearsKeeper is a payer whose ledger takes over each debt that it is offered with a charge.
+type arrearsKeeper struct {
+	*world
+	kept []v1.Book_Charge
+}
+
+func (k *arrearsKeeper) PutInArrears(_ work.Debt, charge v1.Book_Charge) bool {
+	k.kept = append(k.kept, charge)
+	return true
+}
+
+func TestAnEarnedResultOfADryAccountIsLeftWithTheLedger(t *testing.T) {
+	for onTime, want := range map[int][]v1.Book_Charge{0: nil, onTimePerLate: {v1.Book_CHARGE_CHARGED}} {
+		w := warm(t, 20)
+		keeper := &arrearsKeeper{world: w}
+		w.payroll.payer = keeper
+		o, holder, task := w.silenced()
+		w.until(t, func() bool { return o.done })
+		w.noBooks, w.drawsNear = true, true
+		w.Disconnect(holder.Worker)
+		w.run(deadlines.Gap)
+		holder.running, holder.onTime = nil, onTime
+		w.Connect(holder.Member, false, holder)
+		w.act()
+		holder.deliver(task)
+		holder.frozen = false
+		w.run(5 * time.Second)
+		require.Equal(t, want, keeper.kept)
+		require.Len(t, w.payroll.debts, 1-len(want))
+	}
+}

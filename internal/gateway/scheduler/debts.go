@@ -16,8 +16,8 @@ const maxDebts, debtFor = 256, time.Hour
 // A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
 const onTimePerLate = 20
 
-// A debt is a late result whose own tickets are void. It gets a new one once the ledger has taken that void,
-// its account has a book, and its worker has given as many results in time as it needs.
+// A debt is a late result whose own tickets are void. It gets a new one once the ledger has taken that void, and its worker
+// has given as many results in time as it needs. If its account can buy no book, the ledger takes it over.
 type debt struct {
 	work.Debt
 	worker *Worker
@@ -60,14 +60,14 @@ func (p *payroll) owe(t *task, needs int) {
 	first, draw := cmp.Or(t.recalled, t.held()), t.firstDraw()
 	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		p.debts = append(p.debts, debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now, draw})
+		p.debts = append(p.debts, &debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now, draw})
 	}
 }
 
 // countAsInTime is for a late result that has turned out to be no copy. Its debt waits for no others, or else its worker gets back those that paid for it.
 func (p *payroll) countAsInTime(t *task) {
 	t.worker.onTime++
-	if i := slices.IndexFunc(p.debts, func(d debt) bool { return d.worker == t.worker && d.task == t.id && d.needs > 0 }); i >= 0 {
+	if i := slices.IndexFunc(p.debts, func(d *debt) bool { return d.worker == t.worker && d.task == t.id && d.needs > 0 }); i >= 0 {
 		p.debts[i].needs = 0
 	} else {
 		t.worker.onTime += onTimePerLate
@@ -98,7 +98,7 @@ func (p *payroll) coverDebts(recallable []*task) {
 // payDebts needs no link, since the ledger pays a winner unasked.
 // A gateway that stops cannot wait for the ledger's answers.
 func (p *payroll) payDebts(stopping bool) {
-	p.debts = slices.DeleteFunc(p.debts, func(d debt) bool {
+	p.debts = slices.DeleteFunc(p.debts, func(d *debt) bool {
 		over := p.now.Sub(d.since) > debtFor || p.payDebt(d, stopping)
 		if over {
 			d.worker.debts--
@@ -107,19 +107,19 @@ func (p *payroll) payDebts(stopping bool) {
 	})
 }
 
-func (p *payroll) payDebt(d debt, stopping bool) bool {
+func (p *payroll) payDebt(d *debt, stopping bool) bool {
 	w := d.worker
 	if w.onTime < d.needs {
 		return false
 	} else if pending, stands := p.payer.Voided(&d.First); stands || pending && !stopping {
 		return stands
 	}
+	w.onTime, d.needs = w.onTime-d.needs, 0 // It is earned for good.
 	pay := p.payer.Repay(d.Debt)
 	if pay == nil {
-		return false
+		return p.payer.PutInArrears(d.Debt, d.bill.charge)
 	}
-	p.addToBill(d.bill, pay)
-	if w.onTime -= d.needs; w.state < closing {
+	if p.addToBill(d.bill, pay); w.state < closing {
 		w.link.Queue(Send{Kind: work.KindRepay, Head: &work.Repay{Task: d.task, Pay: *pay}})
 	}
 	return true

@@ -26,6 +26,8 @@ type Payer interface {
 	MayVoid(d work.Debt, draw ticket.Round) bool
 	// Repay is Issue for a debt that is earned.
 	Repay(d work.Debt) *work.Pay
+	// PutInArrears is for a debt that Repay could not pay, and reports whether the ledger has taken it over. It must stay set aside until then.
+	PutInArrears(d work.Debt, charge v1.Book_Charge) bool
 }
 
 // A payroll issues and voids the tickets of tasks, pays for results that came late (debts.go), and says which tickets
@@ -34,7 +36,7 @@ type payroll struct {
 	*environment
 	payer Payer
 	// debts holds the late results that await a ticket, oldest first.
-	debts []debt
+	debts []*debt
 }
 
 // taskPay is the payroll's part of a task.
@@ -45,6 +47,8 @@ type taskPay struct {
 	extraSlice ticket.Ticket
 	// owed says that its ticket stands with no output, because the source was damaged.
 	owed bool
+	// billed says that its tickets are on its job's bill.
+	billed bool
 }
 
 // workerPay is the payroll's part of a worker.
@@ -57,9 +61,7 @@ type workerPay struct {
 // issue returns a ticket for a task, or nil if its account cannot pay.
 // It keeps checks out of the books of first tasks, where the gaps would give the sample away.
 func (p *payroll) issue(t *task, price ticket.Amount) *work.Pay {
-	pay := p.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
-	p.addToBill(t.job.bill, pay)
-	return pay
+	return p.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
 }
 
 // reprice brings a task's pay to the price of the frames that were really sent, and reports whether its account could pay that.
@@ -74,6 +76,7 @@ func (p *payroll) reprice(t *task) bool {
 		t.extraSlice = ticket.Ticket{Book: t.extra.Book.ID, Slice: t.extra.Ticket.Slice}
 	} else if t.seg.unwanted {
 		t.owed = true // Its sender must not have the workers' time for nothing.
+		p.billEarned(t)
 	}
 	return t.extra != nil
 }
@@ -98,6 +101,7 @@ func (p *payroll) payForDamage(j *job) {
 		if t.job == j && t.pay != nil && t.output == nil {
 			t.owed = true
 			p.cutPay(t, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.rate, j.profile))
+			p.billEarned(t)
 		}
 	}
 }

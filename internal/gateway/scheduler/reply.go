@@ -27,7 +27,7 @@ type Output struct {
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
 	Missing bool
-	// Price is set once its segment is done. It is its ticket's, or for a referee's output that of the default rate.
+	// Price is set once its segment is done. It is that of its job's ticket.
 	Price ticket.Amount
 	// Offset is how much of its link's stream had been read before the read that brought the receipt.
 	Offset uint64
@@ -56,7 +56,11 @@ func (w *Worker) answered(id work.TaskID) *task {
 // Delivered takes a task's output.
 func (s *Scheduler) Delivered(w *Worker, id work.TaskID, out *Output) {
 	t := w.answered(id)
-	if t == nil || t.state == cancelled && w.Banned {
+	if t == nil {
+		return
+	}
+	defer s.payroll.billEarned(t) // Those of its tickets that are not void by then.
+	if t.state == cancelled && w.Banned {
 		return // A convict's ticket is held with its others.
 	}
 	wasCancelled := t.state == cancelled

@@ -286,7 +286,7 @@ func (s *Scheduler) finish(seg *Segment) {
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output
-			out.Price = seg.final().Price(cmp.Or(j.accepted.rate, min(ticket.DefaultRate, seg.RateCap)), j.profile)
+			out.Price = j.price()
 			if seg.InParts {
 				out.Parts = j.partsOf(j.accepted)
 			}

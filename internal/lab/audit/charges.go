@@ -23,7 +23,7 @@ const (
 	listedJob use = iota
 	// listedAtFailure is a listed job whose gateway failed before it could have lodged the charge.
 	listedAtFailure
-	// networksWaste was neither listed by its gateway, nor lost by its sender.
+	// networksWaste had no result or was not listed by its gateway, and was not lost by its sender.
 	networksWaste
 	// eitherUse is its own sender's waste, which a gateway in doubt may refund, or a use that the record does not show.
 	eitherUse
@@ -60,7 +60,7 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 			return eitherUse
 		}
 		return networksWaste
-	case r.closed || !c.mayHaveListed(s, r, seen):
+	case r.closed || !r.delivered() || !c.mayHaveListed(s, r, seen):
 		return networksWaste
 	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }):
 		return eitherUse
@@ -115,10 +115,8 @@ func (b *book) checkCharge(winner *issued) {
 	switch b.last.Charge {
 	case tombolav1.Book_CHARGE_CHARGED:
 		b.breaks(listingCharged, false) // So that an allowance's share is of all prizes.
-		// A hedge that was never read is charged with its job, and stands if its gateway dies before voiding it.
-		unreadHedge := winner == nil && slices.ContainsFunc(b.gateways(), func(gateway string) bool { return len(b.faults[gateway]) > 0 })
-		if b.breaks(chargedForCause, u == networksWaste && !unreadHedge) {
-			b.report(chargedForCause, "%s charged %s %d for %s, whose job that gateway did not list", b, b.last.Account, b.last.Prize, what)
+		if b.breaks(chargedForCause, u == networksWaste) {
+			b.report(chargedForCause, "%s charged %s %d for %s, which had no result, or whose job that gateway did not list", b, b.last.Account, b.last.Prize, what)
 		}
 		if winner != nil {
 			b.checkOneGatewayCharges(winner)

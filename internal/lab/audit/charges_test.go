@@ -41,6 +41,13 @@ func TestWhoBearsAPrize(t *testing.T) {
 			task.Gateway = 1
 			return func() { w.refund() }
 		}},
+		{"a dead gateway has charged a worker that made nothing of a listed job", []rule{chargedForCause}, func(w *world) mend {
+			w.book.Charge = tombolav1.Book_CHARGE_CHARGED
+			w.drop(w.reply)
+			w.hedge()
+			w.fault("kill", "gateway-1", 2*sec, 3*sec)
+			return func() { w.refund() }
+		}},
 		{"a listing is refunded, unless its gateway died", []rule{listingCharged}, func(w *world) mend {
 			w.refund()
 			return func() { w.fault("kill", "gateway-1", 550*ms, 3*sec) }
@@ -62,14 +69,14 @@ func TestWhoBearsAPrize(t *testing.T) {
 		}},
 		{"a gateway charges what its successor listed, but may list while it stops", []rule{chargedForCause}, func(w *world) mend {
 			w.book.Charge, w.first.Received = tombolav1.Book_CHARGE_CHARGED, 3*sec
-			w.drop(w.reply)
+			w.reply.Output[0]++ // It has a result, but not the listed one.
 			stop := w.fault("stop", "gateway-1", 100*ms, sec)
 			w.work(other, 2*sec, w.right)
 			return func() { stop.Ended = 5 * sec }
 		}},
 		{"a killed gateway charges what its successor listed while it started", []rule{chargedForCause}, func(w *world) mend {
 			w.book.Charge, w.first.Received = tombolav1.Book_CHARGE_CHARGED, 3*sec
-			w.drop(w.reply)
+			w.reply.Output[0]++ // It has a result, but not the listed one.
 			kill := w.fault("kill", "gateway-1", 100*ms, 2900*ms)
 			w.work(other, 2*sec, w.right)
 			return func() { kill.Do = "stop" }

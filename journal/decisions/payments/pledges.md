@@ -1,5 +1,7 @@
 # A dry account pledges its void ticket for an advance
 
+Replaced in part by [arrears](arrears.md): the advance with no pledge is gone.
+
 **The problem.** [The fund](fund.md) lent a dry account the price of a late result. A tenant with its own workers could keep that loan: it ran dry while their links were down, took back the escrow of their void tickets, handed the results in, and never funded the account again.
 A test showed a gain of exactly 20,000 for each account.
 
