@@ -9,16 +9,16 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
-// lateOrder is for an earned result whose pledge has missed its draw. It asks as a gateway of either version does.
-func (w *world) lateOrder(account, worker string, price uint64) *pb.BuyBooksRequest_Order {
+// lateOrder is for an earned result of worker w0, whose pledge has missed its draw. It asks as a gateway of either version does.
+func (w *world) lateOrder(account string, price uint64) *pb.BuyBooksRequest_Order {
 	order := w.order(account, price, price)
-	order.LateWorker, order.EarnedBy, order.Charge = key(worker), key(worker), pb.Book_CHARGE_CHARGED
+	order.LateWorker, order.EarnedBy, order.Charge = key("w0"), key("w0"), pb.Book_CHARGE_CHARGED
 	return order
 }
 
 // handInLate asks for worker w0 to be paid 1,000 for a late result of a listed job.
 func (w *world) handInLate(account string, rerun bool) {
-	order := w.lateOrder(account, "w0", 1000)
+	order := w.lateOrder(account, 1000)
 	order.Rerun = rerun
 	if book := w.buy("g0", order); book != nil {
 		w.earn(book, 0)
@@ -54,7 +54,7 @@ func arrearsWorld(t *testing.T) (*world, *pb.BuyBooksRequest_Order) {
 	w := newWorld(t, fundRules())
 	w.addAccount("dry", 40, 0)
 	require.False(t, w.sale("g0", w.order("dry", 240, 240)).InArrears, "a new job is just refused")
-	order := w.lateOrder("dry", "w0", 240)
+	order := w.lateOrder("dry", 240)
 	for range 2 {
 		require.True(t, w.sale("g0", order).InArrears)
 		require.EqualValues(t, 240, w.account("dry").Arrears)
@@ -104,7 +104,7 @@ func TestStaffCanApproveAnAdvanceForArrears(t *testing.T) {
 // The tenant has a ticket pledged, and then hands its result in before the void, so that the advance is left over.
 func TestAnAdvanceThatIsLeftOverPaysNoArrears(t *testing.T) {
 	w, book := dryWorld(t, 1000)
-	require.True(t, w.sale("g0", w.lateOrder("rogue", "w0", 1000)).InArrears)
+	require.True(t, w.sale("g0", w.lateOrder("rogue", 1000)).InArrears)
 	w.earn(book, 0)
 	cover := w.buy("g0", w.pledgeOrder("rogue", 1000, stub(book, "w0", 0, 1000)))
 	w.must(gateway("g0"), voids(cover, 0, 1000))

@@ -98,7 +98,7 @@ func (s *story) useFund(t *rapid.T) {
 			s.books = append(s.books, cover)
 		}
 	default:
-		if late := s.buy("g0", s.lateOrder(account, "w0", a%5000+1)); late != nil {
+		if late := s.buy("g0", s.lateOrder(account, a%5000+1)); late != nil {
 			s.books = append(s.books, late)
 		}
 	}
