@@ -94,9 +94,20 @@ func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb
 	})
 }
 
+// reviewOnce runs a review unless any admin has made it. Before version 7 its id was kept only among the caller's own.
+func (s *state) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
+	const reviewed direction = "review of "
+	return s.once(caller, record, r, func() error {
+		if s.since(version7) {
+			return s.transfer(caller, reviewed, record, r, review)
+		}
+		return review()
+	})
+}
+
 func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
-	return a.Account, s.once(caller, a.scope(), r, func() error {
+	return a.Account, s.reviewOnce(caller, a.scope(), r, func() error {
 		// What is approved beyond the account's refunds is advanced for its arrears.
 		approved := min(r.Approve, a.Unapproved-min(r.Deny, a.Unapproved))
 		advance := r.Approve - approved

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
@@ -308,4 +309,17 @@ func TestAnAccountGetsTheShareOfABondForAPrizeWhoseRefundIsNotApproved(t *testin
 			require.Equal(t, []uint64{funds, funds, funds}, []uint64{w.account("acme").Deposit, w.account("repaid").Deposit, w.inspect().Fund.Balance}, deniedAt)
 		}
 	}
+}
+
+func TestAReviewThatAnotherAdminRepeatsMovesNothing(t *testing.T) {
+	w := newWorld(t, fundRules())
+	w.fill(funds)
+	w.mark(pb.Book_CHARGE_FLAGGED, w.win("acme", 1000))
+	w.awaitRefunds()
+	colleague := &moneyv1.Caller{Key: key("colleague"), Admin: true}
+	for _, caller := range []*moneyv1.Caller{admin, colleague} {
+		w.must(caller, &pb.ReviewRefundsRequest{RequestId: "case-7", Account: "acme", Approve: 300, Deny: 100})
+		w.requireRefunds(300, 600, 600)
+	}
+	w.refused(money.Taken, &moneyv1.Caller{Key: key("third"), Admin: true}, &pb.ReviewRefundsRequest{RequestId: "case-7", Account: "acme", Approve: 1})
 }
