@@ -5,4 +5,5 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-func (freePayer) Charge([]*work.Pay, v1.Book_Charge) {}
+func (freePayer) PutInArrears(work.Debt, v1.Book_Charge) bool { return false }
+func (freePayer) Charge([]*work.Pay, v1.Book_Charge)          {}

@@ -260,6 +260,7 @@ func (freePayer) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ pro
 	return &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Size: price}}}
 }
 func (freePayer) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
+func (freePayer) PutInArrears(work.Debt, v1.Book_Charge) bool   { return false }
 func (freePayer) Charge([]*work.Pay, v1.Book_Charge)            {}
 func (freePayer) Voided(*ticket.Ticket) (pending, stands bool)  { return false, false }
 func (freePayer) SetAside([]work.Debt)                          {}
