@@ -1,16 +1,47 @@
 package srt
 
-import "reflect"
+import (
+	"reflect"
+	"sync"
 
-// This file reaches two things that gosrt keeps private, and that a hand-over needs. The tests of hand-overs fail if an update moves them.
+	gosrt "github.com/datarhei/gosrt"
+)
 
-// privateField follows a path of fields from a struct, or from a pointer to one.
-func privateField[T any](of any, path ...string) *T {
+// This file reaches things that gosrt keeps private. Tests fail if an update moves them.
+
+// maxUnansweredACKs is 10 s of them, which is longer than any round trip.
+const maxUnansweredACKs = 1000
+
+// privatePointer follows a path of fields from a struct, or from a pointer to one.
+func privatePointer(of any, path ...string) reflect.Value {
 	value := reflect.ValueOf(of)
 	for _, name := range path {
 		value = reflect.Indirect(value).FieldByName(name)
 	}
-	return reflect.NewAt(value.Type(), value.Addr().UnsafePointer()).Interface().(*T)
+	return reflect.NewAt(value.Type(), value.Addr().UnsafePointer())
+}
+
+func privateField[T any](of any, path ...string) *T {
+	return privatePointer(of, path...).Interface().(*T)
+}
+
+// unansweredACKs is gosrt's map of the ACKs that a connection has sent. It keeps each until the caller answers that or a later one.
+type unansweredACKs struct {
+	lock    *sync.RWMutex
+	numbers reflect.Value
+}
+
+func unansweredACKsOf(conn gosrt.Conn) unansweredACKs {
+	return unansweredACKs{privateField[sync.RWMutex](conn, "ackLock"), privatePointer(conn, "ackNumbers").Elem()}
+}
+
+// limit forgets them all if they are too many. They only serve to time the round trip.
+func (a unansweredACKs) limit() {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	if a.numbers.Len() > maxUnansweredACKs {
+		a.numbers.Clear()
+	}
 }
 
 // cookieSecrets are what the cookies of its handshakes are made from.

@@ -271,7 +271,7 @@ func (p *caller) count(ctx context.Context, held *budget.Hold) error {
 	const every, packetBytes = 50 * time.Millisecond, 2 << 10
 	defer held.Release()
 	var stats gosrt.Statistics
-	for pace.Sleep(ctx, every) {
+	for acks := unansweredACKsOf(p.conn); pace.Sleep(ctx, every); acks.limit() {
 		received := stats.Accumulated.PktRecv
 		if p.conn.Stats(&stats); stats.Accumulated.PktRecv > received && p.unanswered.Load() != nil {
 			p.deaf.Add(int64(every))

@@ -14,7 +14,7 @@ I read every handler that a listener's connection can reach in gosrt 0.14.0. In 
 and FEC is never negotiated. Two things could grow outside the gateway's count:
 
 - A packet that does not decrypt is kept until the time that its sender chose, and is left out of the buffer's statistics. These are now charged to the channel.
-- A caller that never answers an ACK leaves a record of each, about 10 KB a second. gosrt shows no count of them, and this is still open.
+- A caller that never answers an ACK leaves a record of each, about 10 KB a second. That has [its own fix](unanswered-acks-grow-the-process.md).
 
 **Tests.** `TestAnSRTCallerWithTheOldHandshakeIsRejected` and `TestSRTPacketsThatDoNotDecryptCountAsMemory` failed before. `TestOddSRTPacketsCostOnlyTheirOwnConnection`
 sends 16,000 seeded packets to plain and encrypted connections. It found nothing, and guards against a later gosrt.
