@@ -35,6 +35,8 @@ type hooks struct {
 	// answer is the status that /auth returns.
 	answer atomic.Int64
 	asked  atomic.Pointer[webhook.Broadcast]
+	// meanwhile, if set, is run before the next answer.
+	meanwhile atomic.Pointer[func()]
 
 	mu     sync.Mutex
 	posts  int
@@ -64,6 +66,9 @@ func startHooks(t *testing.T) (*hooks, cluster.Spec) {
 		var b webhook.Broadcast
 		assert.NoError(t, readSigned(r, &b))
 		h.asked.Store(&b)
+		if run := h.meanwhile.Swap(nil); run != nil {
+			(*run)()
+		}
 		w.WriteHeader(int(h.answer.Load()))
 	})
 	mux.HandleFunc("POST /events", func(w http.ResponseWriter, r *http.Request) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/crash"
@@ -23,6 +24,9 @@ func (s *Server) Admit(ctx context.Context, r *Request) error {
 	// Handshakes have a count of their own, so that players use up no start that the broadcast on air may need.
 	if err := s.Limits.AllowStart("handshakes of "+channel, time.Now()); err != nil {
 		return err
+	}
+	if r.Session != 0 {
+		r.Connection = rand.Uint64() | 1
 	}
 	err = Persist(ctx, func(ctx context.Context) (err error) {
 		r.Ends, err = s.Pipeline.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})

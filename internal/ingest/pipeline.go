@@ -49,6 +49,8 @@ type Request struct {
 	Channel string
 	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.
 	Admitted bool
+	// Joins says that an uploader goes on with its broadcast at another gateway, so that none starts.
+	Joins bool `json:"-"`
 	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
 	Came    Arrival `json:"-"`
 	Follows uint64
@@ -60,8 +62,9 @@ type Request struct {
 	Ends uint64
 	// UploadEpoch is that of the channel's uploads, if this gateway asks as their owner.
 	UploadEpoch uint64
-	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
-	Session uint64
+	// Session, if not 0, is a number that the handshake proves. Server.Admit then draws Connection, and has the two bound together.
+	// So a recording of the connection is refused.
+	Session, Connection uint64
 }
 
 // A Start asks for a new broadcast, which fences the channel's last one. It fails with playlist.ErrFenced if a later sender is on air,
@@ -78,6 +81,8 @@ type Start struct {
 	First  *segmenter.Chunk `json:"-"`
 	// Switch says why the encoder goes on air.
 	Switch playlist.Switch
+	// BarEnds, if set, is the count of ends that the playlist group showed when a publisher's standby came. Nobody has admitted that one.
+	BarEnds *uint64 `json:"-"`
 }
 
 // A Segment is a source on its way to a playlist.

@@ -48,6 +48,7 @@ type uploadPart struct {
 
 // Join goes on, from its next position, with a broadcast that an upload began elsewhere or earlier.
 func (s *Server) Join(ctx context.Context, r Request, broadcast playlist.Broadcast) (*Broadcast, error) {
+	r.Joins = true
 	if err := s.Admit(ctx, &r); err != nil {
 		return nil, err
 	}

@@ -125,7 +125,7 @@ func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadc
 	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
 	s.cfg.Signer.Sign(s.cfg.Network, &order)
 	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: errors.Is(start.Flaw, ingest.ErrNoKeyframe), Gone: start.Gone}
-	asked.Reason, asked.Replaces, asked.Backup = uint8(start.Switch.Reason), start.Switch.Replaces, start.Switch.Backup
+	asked.Reason, asked.Replaces, asked.Backup, asked.Ends = uint8(start.Switch.Reason), start.Switch.Replaces, start.Switch.Backup, start.BarEnds
 	if !start.Came.At.IsZero() {
 		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
 	}

@@ -137,50 +137,76 @@ func (p *Pipeline) awaitWorkers(ctx context.Context) error {
 
 // Admit implements ingest.Pipeline.
 func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) (ends uint64, err error) {
-	err = p.admit(ctx, s)
-	return p.Registry.Ends(s.Channel), err
+	c, err := p.screen(ctx, s)
+	if err != nil {
+		return 0, err
+	}
+	s.Ends = p.Registry.Ends(s.Channel) // An order that comes during the waits below is meant for this sender too.
+	if s.Connection != 0 {
+		if err := p.Playlists.Handshake(ctx, s.Channel, s.Session, s.Connection); err != nil {
+			return 0, refusalOfSender(err)
+		}
+	}
+	if s.Delegated && !c.Adds(proof.SourceRendition) {
+		if err := p.awaitWorkers(ctx); err != nil {
+			return 0, err
+		}
+	}
+	if err := p.askAuthWebhook(ctx, s, c.Account); err != nil {
+		return 0, err
+	}
+	refusal, err := p.seat(ctx, c, nil)
+	return s.Ends, cmp.Or(err, p.refuseStart(s.Channel, refusal))
 }
 
-func (p *Pipeline) admit(ctx context.Context, s ingest.Start) error {
+// screen returns a sender's channel, fresh from the ledger, unless this gateway or that record refuses it.
+func (p *Pipeline) screen(ctx context.Context, s ingest.Start) (*registry.Channel, error) {
 	if p.Peers.Draining() {
-		return errDraining
+		return nil, errDraining
 	}
 	if err := p.Peers.WhyUnfit(s.Channel); err != nil && s.Delegated {
-		return err
+		return nil, err
 	}
 	if err := p.refuseStart(s.Channel, p.check(s.Channel)); err != nil {
-		return err
+		return nil, err
 	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
 	p.Registry.Refresh(ctx)
 	if _, err := p.Authorize(ctx, s.Request); err != nil {
-		return err
+		return nil, err
 	}
 	c, err := p.channel(s.Channel, s.Delegated)
 	switch {
 	case err != nil:
-		return err
+		return nil, err
 	case !p.Registry.Fresh():
-		return errOutOfTouch
+		return nil, errOutOfTouch
 	case p.Registry.Paused():
-		return errPaused
+		return nil, errPaused
 	}
-	if s.Delegated && !c.Adds(proof.SourceRendition) {
-		if err := p.awaitWorkers(ctx); err != nil {
-			return err
-		}
+	return c, nil
+}
+
+func (p *Pipeline) askAuthWebhook(ctx context.Context, s ingest.Start, account string) error {
+	if p.Auth.URL == "" || s.Joins {
+		return nil
 	}
-	approved, err := p.Auth.Approve(ctx, webhook.Broadcast{
-		Channel: s.Channel, Account: c.Account, Protocol: s.Protocol, Remote: s.Remote,
-	})
+	approved, err := p.Auth.Approve(ctx, webhook.Broadcast{Channel: s.Channel, Account: account, Protocol: s.Protocol, Remote: s.Remote})
 	if err != nil {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	if !approved {
 		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
 	}
-	refusal, err := p.seat(ctx, c, nil)
-	return cmp.Or(err, p.refuseStart(s.Channel, refusal))
+	return p.readmit(ctx, s)
+}
+
+// refusalOfSender turns the playlist group's refusal of a handshake or a start into the sender's.
+func refusalOfSender(err error) error {
+	if errors.Is(err, playlist.ErrReplayed) {
+		return fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
+	}
+	return passing(err)
 }
 
 // readmit checks the key of an encoder that was admitted up to 20 s ago, and that it has not been ordered off since.
@@ -195,14 +221,17 @@ func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 }
 
 // Start implements ingest.Pipeline.
-func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
-	admit := p.admit
+func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (_ playlist.Broadcast, err error) {
 	if s.Admitted {
-		admit = p.readmit
+		err = p.readmit(ctx, s)
+	} else {
+		s.Ends, err = p.Admit(ctx, s)
 	}
-	if err := admit(ctx, s); err != nil {
+	if err != nil {
 		return playlist.Broadcast{}, err
 	}
+	// Every order since the sender came holds for it. A restore may have taken the count back.
+	ends := min(s.Ends, p.Registry.Ends(s.Channel), *cmp.Or(s.BarEnds, &s.Ends))
 	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return playlist.Broadcast{}, err
@@ -212,7 +241,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, UploadEpoch: s.UploadEpoch,
 		Sender: playlist.Sender{
 			UnreadMs: uint32(min(s.Unread, deadlines.Gap).Milliseconds()), Follows: s.Follows,
-			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Registry.Ends(s.Channel), Switch: s.Switch,
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: ends, Connection: s.Connection, Switch: s.Switch,
 		},
 	})
 	if errors.Is(err, playlist.ErrYields) {
@@ -221,7 +250,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		p.state(s.Channel).started.Store(broadcast.Number)
 		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)
 	}
-	return broadcast, passing(err)
+	return broadcast, refusalOfSender(err)
 }
 
 // End implements ingest.Pipeline.

@@ -176,8 +176,6 @@ func (s *Server) start(ctx context.Context, packed start) (started, error) {
 		return started{}, errJustWoken
 	case errors.Is(err, playlist.ErrStale):
 		return started{Stale: true}, nil
-	case errors.Is(err, playlist.ErrReplayed):
-		return started{}, fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
 	}
 	return started{Broadcast: broadcast}, err
 }

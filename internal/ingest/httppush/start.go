@@ -100,10 +100,8 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.
 	}
 	why := playlist.Switch{Reason: playlist.Reason(body.Reason), Replaces: body.Replaces, Backup: body.Backup}
-	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why})
-	if errors.Is(err, playlist.ErrReplayed) {
-		err = fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
-	} else if errors.Is(err, playlist.ErrStale) {
+	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, BarEnds: body.Ends})
+	if errors.Is(err, playlist.ErrStale) {
 		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
 	}
 	return push.Broadcast{Number: b.Number, Next: b.Next}, err

@@ -11,8 +11,6 @@ import (
 const (
 	// rememberedNonces is how many broadcasts back a repeated Start is still recognised.
 	rememberedNonces = 8
-	// rememberedSessions is how many connections back a recording of one is refused.
-	rememberedSessions = 1024
 	// skippedDurationMs stands in for the length of a segment that never arrived.
 	skippedDurationMs = 2000
 )
@@ -28,9 +26,7 @@ const (
 
 type nonce [16]byte
 
-type session uint64
-
-// Freeze relies on nonces, sessions and ladder never being changed in place.
+// Freeze relies on nonces, sessions, connections and ladder never being changed in place.
 type channel struct {
 	name      string
 	nonces    []nonce   // of the last broadcasts, newest last
@@ -57,6 +53,9 @@ type channel struct {
 	senders   senders
 	uploadLog uploadLog
 	old       oldChannel
+
+	// connections has the one that showed each of the last sessions, or 0. It may be shorter than sessions.
+	connections []uint64
 
 	// wrongOutputs is oldest first, and is never changed in place.
 	wrongOutputs []WrongOutput
@@ -130,7 +129,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 		return Result{Broadcast: ch.broadcast}, true
 	case ch.bar.Suspended:
 		return Result{Refusal: ErrSuspended}, true
-	case slices.Contains(ch.sessions, session(cmd.Session)):
+	case ch.isReplay(session(cmd.Session), cmd.Sender.Connection):
 		return Result{Refusal: ErrReplayed}, true
 	}
 	return Result{}, false
@@ -138,9 +137,7 @@ func (ch *channel) screen(cmd *start) (r Result, answered bool) {
 
 // begin fences the newest broadcast, and puts the next on air.
 func (ch *channel) begin(now Time, cmd *start) {
-	if cmd.Session != 0 {
-		ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], session(cmd.Session))
-	}
+	ch.noteSession(session(cmd.Session), cmd.Sender.Connection)
 	if len(ch.nonces) == rememberedNonces {
 		ch.nonces = ch.nonces[1:]
 	}

@@ -127,11 +127,11 @@ func answerOf(m *pb.Collect_Answer) Answer { return Answer{m.Number, m.Taken, m.
 
 // Proto returns the sender's message.
 func (s Sender) Proto() *pb.Sender {
-	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends, Switch: s.Switch.Proto()}
+	return &pb.Sender{UnreadMs: s.UnreadMs, Follows: s.Follows, Yields: s.Yields, Gone: s.Gone, Ends: s.Ends, Connection: s.Connection, Switch: s.Switch.Proto()}
 }
 
 func senderOf(m *pb.Sender) Sender {
-	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds(), SwitchOf(m.GetSwitch())}
+	return Sender{m.GetUnreadMs(), m.GetFollows(), m.GetYields(), m.GetGone(), m.GetEnds(), m.GetConnection(), SwitchOf(m.GetSwitch())}
 }
 
 // Proto returns the switch's message.

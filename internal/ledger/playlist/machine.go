@@ -126,6 +126,8 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		m.forget(cmd.Channel, op.Forget.Ends)
 	case *pb.Command_ConfirmWithdrawal:
 		m.confirmWithdrawal(cmd.Channel, WrongOutputOf(op.ConfirmWithdrawal))
+	case *pb.Command_Handshake:
+		r.Refusal = m.handshake(cmd.Channel, op.Handshake)
 	case *pb.Command_Report:
 		m.report(cmd.Channel, reportOf(op.Report))
 	case *pb.Command_Told:
@@ -171,7 +173,11 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Start:
-		return m.start(ch, startOf(from, op.Start))
+		asked := startOf(from, op.Start)
+		if m.version < version7 {
+			asked.Sender.Connection = 0
+		}
+		return m.start(ch, asked)
 	case *pb.Command_End:
 		return m.end(ch, op.End)
 	case *pb.Command_Skip:

@@ -27,6 +27,8 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
+	// Connection is that of its session's handshake, or 0.
+	Connection uint64
 	Switch
 }
 

@@ -137,7 +137,7 @@ func (ch *channel) proto() *pb.Channel {
 		Usage: ch.usage.proto(), Bar: ch.bar.Proto(), BeganUnderBar: ch.beganUnderBar,
 		Shown: ch.shown.change(Cursor{}), Sources: sources, Pending: convert(ch.pending, slot.proto),
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
-		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver),
+		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver), Connections: ch.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
 		WrongOutputs: convert(ch.wrongOutputs, WrongOutput.saved), PartsEnd: uint64(ch.partsEnd),
 	}
@@ -151,7 +151,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		broadcast: Broadcast{m.Broadcast, proof.Position(m.BroadcastNext)}, ladder: ladderOf(m.Ladder),
 		phase: phase(m.Phase), heard: Time(m.Heard), lifetime: Time(m.Lifetime),
 		announced: announced(m.Announced), resumes: m.Resumes, announcesGaps: m.AnnouncesGaps, debuts: convert(m.Debuts, debutOf),
-		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf),
+		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf), connections: m.Connections,
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
 		wrongOutputs: convert(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd),

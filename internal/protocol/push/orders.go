@@ -22,6 +22,8 @@ type Start struct {
 	Reason   uint8  `json:"reason,omitempty"`
 	Replaces uint64 `json:"replaces,omitempty"`
 	Backup   bool   `json:"backup,omitempty"`
+	// Ends is that of a standby's first status. Its start is fenced if the channel has been ended since.
+	Ends *uint64 `json:"ends,omitempty"`
 }
 
 // A Preview describes the start of the first segment, whose bytes follow the Start's closing brace.

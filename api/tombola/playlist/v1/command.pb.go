@@ -170,6 +170,7 @@ type Command struct {
 	//	*Command_Withdraw
 	//	*Command_ConfirmWithdrawal
 	//	*Command_Restored
+	//	*Command_Handshake
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -436,6 +437,15 @@ func (x *Command) GetRestored() *Restored {
 	return nil
 }
 
+func (x *Command) GetHandshake() *Handshake {
+	if x != nil {
+		if x, ok := x.Op.(*Command_Handshake); ok {
+			return x.Handshake
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -526,6 +536,10 @@ type Command_Restored struct {
 	Restored *Restored `protobuf:"bytes,40,opt,name=restored,oneof"`
 }
 
+type Command_Handshake struct {
+	Handshake *Handshake `protobuf:"bytes,50,opt,name=handshake,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -567,6 +581,8 @@ func (*Command_Withdraw) isCommand_Op() {}
 func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 
 func (*Command_Restored) isCommand_Op() {}
+
+func (*Command_Handshake) isCommand_Op() {}
 
 // Restored has every channel leap past the positions that the lost ledger can have used. Only a ledger node gives it.
 type Restored struct {
@@ -1322,22 +1338,78 @@ func (x *Start) GetUploadEpoch() uint64 {
 	return 0
 }
 
+// Handshake binds a session, as in a Start, to the first connection that shows it. Any other is a recording.
+type Handshake struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session" json:"session,omitempty"`
+	// A random number, not zero, that the process which has the connection draws for it.
+	Connection    uint64 `protobuf:"fixed64,2,opt,name=connection" json:"connection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handshake) Reset() {
+	*x = Handshake{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handshake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handshake) ProtoMessage() {}
+
+func (x *Handshake) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
+func (*Handshake) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Handshake) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *Handshake) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
 // A Sender is a playlist.Sender.
 type Sender struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnreadMs      uint32                 `protobuf:"varint,1,opt,name=unread_ms,json=unreadMs" json:"unread_ms,omitempty"`
-	Follows       uint64                 `protobuf:"varint,2,opt,name=follows" json:"follows,omitempty"`
-	Yields        bool                   `protobuf:"varint,3,opt,name=yields" json:"yields,omitempty"`
-	Gone          bool                   `protobuf:"varint,4,opt,name=gone" json:"gone,omitempty"`
-	Ends          uint64                 `protobuf:"varint,5,opt,name=ends" json:"ends,omitempty"`
-	Switch        *Switch                `protobuf:"bytes,6,opt,name=switch" json:"switch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UnreadMs uint32                 `protobuf:"varint,1,opt,name=unread_ms,json=unreadMs" json:"unread_ms,omitempty"`
+	Follows  uint64                 `protobuf:"varint,2,opt,name=follows" json:"follows,omitempty"`
+	Yields   bool                   `protobuf:"varint,3,opt,name=yields" json:"yields,omitempty"`
+	Gone     bool                   `protobuf:"varint,4,opt,name=gone" json:"gone,omitempty"`
+	Ends     uint64                 `protobuf:"varint,5,opt,name=ends" json:"ends,omitempty"`
+	Switch   *Switch                `protobuf:"bytes,6,opt,name=switch" json:"switch,omitempty"`
+	// Since version 7.
+	Connection    uint64 `protobuf:"fixed64,7,opt,name=connection" json:"connection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1421,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1434,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1407,6 +1479,13 @@ func (x *Sender) GetSwitch() *Switch {
 	return nil
 }
 
+func (x *Sender) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
 // A Switch is a playlist.Switch.
 type Switch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1420,7 +1499,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1432,7 +1511,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1445,7 +1524,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1489,7 +1568,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1580,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1593,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1549,7 +1628,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1640,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1653,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1602,7 +1681,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1693,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1706,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1658,7 +1737,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1749,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1762,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Bar) GetEnds() uint64 {
@@ -1725,7 +1804,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1816,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1829,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1770,7 +1849,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1861,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1874,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1814,7 +1893,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1905,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1918,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -1855,7 +1934,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1946,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1959,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -1923,7 +2002,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2014,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2027,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Told) GetBroadcast() uint64 {
@@ -1992,7 +2071,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2083,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2096,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2108,7 +2187,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2199,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2212,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -2170,7 +2249,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xa0\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xe0\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
@@ -2199,7 +2278,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
 	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12;\n" +
-	"\brestored\x18( \x01(\v2\x1d.tombola.playlist.v1.RestoredH\x00R\brestoredB\x04\n" +
+	"\brestored\x18( \x01(\v2\x1d.tombola.playlist.v1.RestoredH\x00R\brestored\x12>\n" +
+	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshakeB\x04\n" +
 	"\x02op\":\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2256,14 +2336,22 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\bannounce\x18\x04 \x01(\rR\bannounce\x12!\n" +
 	"\fleast_number\x18\x05 \x01(\x04R\vleastNumber\x123\n" +
 	"\x06sender\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SenderR\x06sender\x12!\n" +
-	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"\xb4\x01\n" +
+	"\fupload_epoch\x18\a \x01(\x04R\vuploadEpoch\"E\n" +
+	"\tHandshake\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x02 \x01(\x06R\n" +
+	"connection\"\xd4\x01\n" +
 	"\x06Sender\x12\x1b\n" +
 	"\tunread_ms\x18\x01 \x01(\rR\bunreadMs\x12\x18\n" +
 	"\afollows\x18\x02 \x01(\x04R\afollows\x12\x16\n" +
 	"\x06yields\x18\x03 \x01(\bR\x06yields\x12\x12\n" +
 	"\x04gone\x18\x04 \x01(\bR\x04gone\x12\x12\n" +
 	"\x04ends\x18\x05 \x01(\x04R\x04ends\x123\n" +
-	"\x06switch\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\x06switch\"n\n" +
+	"\x06switch\x18\x06 \x01(\v2\x1b.tombola.playlist.v1.SwitchR\x06switch\x12\x1e\n" +
+	"\n" +
+	"connection\x18\a \x01(\x06R\n" +
+	"connection\"n\n" +
 	"\x06Switch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\rR\x06reason\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x04R\breplaces\x12\x16\n" +
@@ -2329,7 +2417,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
@@ -2344,35 +2432,36 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Dispute)(nil),        // 10: tombola.playlist.v1.Dispute
 	(*Abort)(nil),          // 11: tombola.playlist.v1.Abort
 	(*Start)(nil),          // 12: tombola.playlist.v1.Start
-	(*Sender)(nil),         // 13: tombola.playlist.v1.Sender
-	(*Switch)(nil),         // 14: tombola.playlist.v1.Switch
-	(*End)(nil),            // 15: tombola.playlist.v1.End
-	(*Skip)(nil),           // 16: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 17: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 18: tombola.playlist.v1.Bar
-	(*Forget)(nil),         // 19: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 20: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 21: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 22: tombola.playlist.v1.Report
-	(*Told)(nil),           // 23: tombola.playlist.v1.Told
-	(*Result)(nil),         // 24: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 25: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 26: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 27: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),     // 28: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),     // 29: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 30: tombola.playlist.v1.Listing
-	(*Part)(nil),           // 31: tombola.playlist.v1.Part
-	(*PartInput)(nil),      // 32: tombola.playlist.v1.PartInput
-	(*Rung)(nil),           // 33: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 34: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 35: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 36: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 37: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 38: tombola.playlist.v1.CommittedParts
+	(*Handshake)(nil),      // 13: tombola.playlist.v1.Handshake
+	(*Sender)(nil),         // 14: tombola.playlist.v1.Sender
+	(*Switch)(nil),         // 15: tombola.playlist.v1.Switch
+	(*End)(nil),            // 16: tombola.playlist.v1.End
+	(*Skip)(nil),           // 17: tombola.playlist.v1.Skip
+	(*Leap)(nil),           // 18: tombola.playlist.v1.Leap
+	(*Bar)(nil),            // 19: tombola.playlist.v1.Bar
+	(*Forget)(nil),         // 20: tombola.playlist.v1.Forget
+	(*Collect)(nil),        // 21: tombola.playlist.v1.Collect
+	(*Announce)(nil),       // 22: tombola.playlist.v1.Announce
+	(*Report)(nil),         // 23: tombola.playlist.v1.Report
+	(*Told)(nil),           // 24: tombola.playlist.v1.Told
+	(*Result)(nil),         // 25: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 26: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 27: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 28: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),     // 29: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),     // 30: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 31: tombola.playlist.v1.Listing
+	(*Part)(nil),           // 32: tombola.playlist.v1.Part
+	(*PartInput)(nil),      // 33: tombola.playlist.v1.PartInput
+	(*Rung)(nil),           // 34: tombola.playlist.v1.Rung
+	(*Access)(nil),         // 35: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 36: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 37: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 38: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 39: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	26, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	27, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	4,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
 	5,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
@@ -2381,46 +2470,47 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	10, // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
 	11, // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
 	12, // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	15, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	16, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	17, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	18, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	19, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	20, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	21, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	22, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	23, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	27, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	16, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	17, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	18, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	19, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	20, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	21, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	22, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	23, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	24, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	28, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	7,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	8,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	28, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	29, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
 	2,  // 22: tombola.playlist.v1.Command.restored:type_name -> tombola.playlist.v1.Restored
-	29, // 23: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	3,  // 24: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 25: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 26: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	30, // 27: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	31, // 28: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	3,  // 29: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	31, // 30: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	32, // 31: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	3,  // 32: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 33: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 34: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	33, // 35: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	13, // 36: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	14, // 37: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	34, // 38: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	25, // 39: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	35, // 40: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	36, // 41: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	37, // 42: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	38, // 43: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	13, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
+	30, // 24: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	3,  // 25: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 26: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 27: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	31, // 28: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	32, // 29: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	3,  // 30: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	32, // 31: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	33, // 32: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	3,  // 33: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 34: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 35: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	34, // 36: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	14, // 37: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	15, // 38: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	35, // 39: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	26, // 40: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	36, // 41: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	37, // 42: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	38, // 43: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	39, // 44: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2453,6 +2543,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Withdraw)(nil),
 		(*Command_ConfirmWithdrawal)(nil),
 		(*Command_Restored)(nil),
+		(*Command_Handshake)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2460,7 +2551,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

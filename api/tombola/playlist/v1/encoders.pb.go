@@ -27,7 +27,7 @@ const (
 type EncoderReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Channel string                 `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
-	// A random number, not zero, for the connection.
+	// A random number for the connection. It is zero in a question, and in a word on whoever sends a broadcast: gone, or refused.
 	Id uint64 `protobuf:"fixed64,2,opt,name=id" json:"id,omitempty"`
 	// Counts its reports, which may overtake each other.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence" json:"sequence,omitempty"`
@@ -42,7 +42,9 @@ type EncoderReport struct {
 	Protocol string `protobuf:"bytes,8,opt,name=protocol" json:"protocol,omitempty"`
 	Remote   string `protobuf:"bytes,9,opt,name=remote" json:"remote,omitempty"`
 	// It has gone because it was asked to connect again.
-	Moving        bool `protobuf:"varint,10,opt,name=moving" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,10,opt,name=moving" json:"moving,omitempty"`
+	// With no id, a gateway's word that the broadcast's sender has just had a segment refused, and so is still there.
+	Refused       bool `protobuf:"varint,11,opt,name=refused" json:"refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +149,13 @@ func (x *EncoderReport) GetMoving() bool {
 	return false
 }
 
+func (x *EncoderReport) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -217,7 +226,13 @@ type AirStatus struct {
 	// The newest report of each encoder that is connected, if they were asked for.
 	Encoders []*EncoderReport `protobuf:"bytes,14,rep,name=encoders" json:"encoders,omitempty"`
 	// Its encoder is connecting again, so the broadcast is not over yet.
-	Moving        bool `protobuf:"varint,15,opt,name=moving" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,15,opt,name=moving" json:"moving,omitempty"`
+	// The encoders may lack a standby, because the leader is new, or has not heard of one for a while.
+	Incomplete bool `protobuf:"varint,16,opt,name=incomplete" json:"incomplete,omitempty"`
+	// The id of the standby that this answers, if the channel has its limit of older ones.
+	Surplus uint64 `protobuf:"fixed64,17,opt,name=surplus" json:"surplus,omitempty"`
+	// The length of its last upload.
+	UploadMs      uint32 `protobuf:"varint,18,opt,name=upload_ms,json=uploadMs" json:"upload_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +372,27 @@ func (x *AirStatus) GetMoving() bool {
 	return false
 }
 
+func (x *AirStatus) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+func (x *AirStatus) GetSurplus() uint64 {
+	if x != nil {
+		return x.Surplus
+	}
+	return 0
+}
+
+func (x *AirStatus) GetUploadMs() uint32 {
+	if x != nil {
+		return x.UploadMs
+	}
+	return 0
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -406,7 +442,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\x88\x02\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xa2\x02\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -418,9 +454,10 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\bprotocol\x18\b \x01(\tR\bprotocol\x12\x16\n" +
 	"\x06remote\x18\t \x01(\tR\x06remote\x12\x16\n" +
 	"\x06moving\x18\n" +
-	" \x01(\bR\x06moving\"N\n" +
+	" \x01(\bR\x06moving\x12\x18\n" +
+	"\arefused\x18\v \x01(\bR\arefused\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xd8\x03\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xaf\x04\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -437,7 +474,12 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x11since_takeover_ms\x18\f \x01(\rR\x0fsinceTakeoverMs\x12\x12\n" +
 	"\x04ends\x18\r \x01(\x04R\x04ends\x12>\n" +
 	"\bencoders\x18\x0e \x03(\v2\".tombola.playlist.v1.EncoderReportR\bencoders\x12\x16\n" +
-	"\x06moving\x18\x0f \x01(\bR\x06moving\"I\n" +
+	"\x06moving\x18\x0f \x01(\bR\x06moving\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x10 \x01(\bR\n" +
+	"incomplete\x12\x18\n" +
+	"\asurplus\x18\x11 \x01(\x06R\asurplus\x12\x1b\n" +
+	"\tupload_ms\x18\x12 \x01(\rR\buploadMs\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

@@ -225,9 +225,11 @@ type Channel struct {
 	StartedUnixMs   uint64         `protobuf:"varint,26,opt,name=started_unix_ms,json=startedUnixMs" json:"started_unix_ms,omitempty"`
 	WrongOutputs    []*WrongOutput `protobuf:"bytes,27,rep,name=wrong_outputs,json=wrongOutputs" json:"wrong_outputs,omitempty"`
 	PartsEnd        uint64         `protobuf:"varint,28,opt,name=parts_end,json=partsEnd" json:"parts_end,omitempty"`
-	Unseen          *UnseenUsage   `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// One for each of the last sessions. Since version 7.
+	Connections   []uint64     `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
+	Unseen        *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -454,6 +456,13 @@ func (x *Channel) GetPartsEnd() uint64 {
 		return x.PartsEnd
 	}
 	return 0
+}
+
+func (x *Channel) GetConnections() []uint64 {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
 }
 
 func (x *Channel) GetUnseen() *UnseenUsage {
@@ -1051,7 +1060,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xff\b\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xa1\t\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1083,7 +1092,8 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x12E\n" +
 	"\rwrong_outputs\x18\x1b \x03(\v2 .tombola.playlist.v1.WrongOutputR\fwrongOutputs\x12\x1b\n" +
-	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x128\n" +
+	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x12 \n" +
+	"\vconnections\x182 \x03(\x06R\vconnections\x128\n" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"T\n" +
 	"\vWrongOutput\x12?\n" +
 	"\n" +

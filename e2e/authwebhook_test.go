@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+func TestAnEndHoldsForAStartThatWaitsForTheAuthWebhook(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Workers = 1, 2
+	n := startNetwork(t, spec)
+	sender := n.broadcaster("news", n.Gateways...).via(n.Gateways[0])
+
+	// If the webhook's 2 s pass, the gateway asks afresh, and that start comes after the order.
+	var refusal error
+	eventually(t, "an order that is quicker than the webhook may be", func() bool {
+		took := make(chan time.Duration, 1)
+		h.meanwhile.Store(new(func() {
+			began := time.Now()
+			n.tombola("channel", "end", "news")
+			took <- time.Since(began)
+		}))
+		_, refusal = sender.Start(bounded(t))
+		return <-took < time.Second/2
+	})
+	require.ErrorIs(t, refusal, playlist.ErrFenced)
+}
+
+func TestAnUploadThatMovesIsNotPutToTheAuthWebhookAgain(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Workers = 1, 2
+	n := startNetwork(t, spec)
+	c := n.createChannel("news")
+	require.Equal(t, http.StatusOK, n.pushClipSegment(c.StreamKey, 0))
+
+	h.answer.Store(http.StatusConflict)
+	h.asked.Store(nil)
+	n.Gateways[0].Kill()
+	require.NoError(t, cluster.Start(bounded(t), n.Gateways[0]))
+	eventually(t, "the next upload to be taken", func() bool {
+		status := n.pushClipSegment(c.StreamKey, 1)
+		require.Nil(t, h.asked.Load())
+		return status == http.StatusOK
+	})
+}

@@ -1,0 +1,51 @@
+package playlist
+
+import (
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+)
+
+// This file tells a connection from a recording of an earlier one, whether or not that went on air.
+
+// rememberedSessions is how many connections back a recording of one is refused.
+const rememberedSessions = 1024
+
+const version7 = 7
+
+type session uint64
+
+func (m *Machine) handshake(name string, cmd *pb.Handshake) Refusal {
+	if m.version < version7 {
+		return ErrInvalid
+	}
+	ch, refusal := m.channel(name, true)
+	if refusal != 0 {
+		return refusal
+	}
+	if ch.isReplay(session(cmd.Session), cmd.Connection) {
+		return ErrReplayed
+	}
+	ch.noteSession(session(cmd.Session), cmd.Connection)
+	return 0
+}
+
+// isReplay reports whether another connection has shown the session. A connection of 0 is unlike any other.
+func (ch *channel) isReplay(s session, connection uint64) bool {
+	i := slices.Index(ch.sessions, s)
+	if i < 0 {
+		return false
+	}
+	i -= len(ch.sessions) - len(ch.connections)
+	return i < 0 || connection == 0 || ch.connections[i] != connection
+}
+
+func (ch *channel) noteSession(s session, connection uint64) {
+	if s == 0 || slices.Contains(ch.sessions, s) {
+		return
+	}
+	ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], s)
+	if connection != 0 || len(ch.connections) > 0 {
+		ch.connections = append(ch.connections[max(0, len(ch.connections)+1-rememberedSessions):], connection)
+	}
+}
