@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -53,7 +54,7 @@ func startNginx(t *testing.T, site, address string, origins ...string) cache {
 	dir := t.TempDir()
 	certificate, transport := testCertificate(t)
 	changes := []string{
-		"listen 443", "listen " + address, "/var/cache/nginx-tombola", dir + "/cache",
+		"listen 443", "listen " + address, "/var/cache/nginx-tombola", dir + "/cache", "/var/log/nginx/access.log", dir + "/log",
 		"/etc/tombola/fullchain.pem", certificate, "/etc/tombola/privkey.pem", certificate,
 	}
 	for i, origin := range origins {
@@ -216,6 +217,36 @@ func TestTheCacheWaitsOutAnOutageOfTheLedger(t *testing.T) {
 		urls = append(urls, origin.URL)
 	}
 	require.Equal(t, "200 held", startCache(t, cacheAddress(), urls...).get("/hls/news/240p.m3u8"))
+}
+
+func TestTheCacheWaitsOutAnOutageThoughAGatewayIsDown(t *testing.T) {
+	t.Parallel()
+	shipped, err := os.ReadFile("../deploy/nginx.conf")
+	require.NoError(t, err)
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(3 * time.Second)
+		fmt.Fprint(w, "held")
+	}))
+	t.Cleanup(origin.Close)
+	hurried := strings.NewReplacer("proxy_read_timeout 7s", "proxy_read_timeout 50ms", "proxy_read_timeout 1s", "proxy_read_timeout 50ms").Replace(string(shipped))
+	c := startNginx(t, hurried, cacheAddress(), origin.URL, origin.URL, "http://"+cacheAddress())
+	var viewers sync.WaitGroup
+	for i := range 24 { // Some of them try the gateway that is down last.
+		viewers.Go(func() { assert.Equal(t, "200 held", c.get(fmt.Sprintf("/hls/news%d/240p.m3u8", i))) })
+	}
+	viewers.Wait()
+}
+
+func TestTheCacheLogsNoTokenOfARequestThatItRefusesUnread(t *testing.T) {
+	t.Parallel()
+	origin := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(origin.Close)
+	c := startCache(t, cacheAddress(), origin.URL, origin.URL, origin.URL)
+	c.url = strings.Replace(c.url, "https", "http", 1)
+	require.Regexp(t, "^400", c.get("/t/secret/hls/news/index.m3u8"))
+	require.Regexp(t, "^400", c.get("/hls/sport/index.m3u8"))
+	eventually(t, "the log", func() bool { return strings.Contains(c.logs(), "/hls/sport/") })
+	require.NotContains(t, c.logs(), "secret")
 }
 
 // Each origin answers with the URL that it was asked for.
