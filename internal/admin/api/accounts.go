@@ -47,6 +47,9 @@ func (s *Server) routeAccounts() {
 				return s.admin.Accounts(ctx, manage.Page(*in))
 			}
 			own, err := s.account(ctx, token.Account)
+			if own.Name <= in.After {
+				return manage.Accounts{Accounts: []manage.Account{}}, err
+			}
 			return manage.Accounts{Accounts: []manage.Account{own}}, err
 		})
 	route(s, call{"getAccount", "GET /v1/accounts/{name}", ScopeRead, "Show an account's balances", 0},
@@ -60,7 +63,7 @@ func (s *Server) routeAccounts() {
 		func(ctx context.Context, _ Token, in *namedBody[accountChange]) (manage.Account, error) {
 			return manage.DescribeAccount(s.admin.SetRateCap(ctx, &pb.SetRateCapRequest{Account: in.Name, RateCap: in.Body.RateCap}))
 		})
-	route(s, call{"limitAccount", "PATCH /v1/accounts/{name}/limits", ScopeAccounts, "Set or lift the limits of the channels that its owner creates from now on", 0},
+	route(s, call{"limitAccount", "PATCH /v1/accounts/{name}/limits", ScopeAccounts, "Set or lift the limits of the channels that are created from now on", 0},
 		func(ctx context.Context, _ Token, in *namedBody[Limits]) (manage.Account, error) {
 			return manage.DescribeAccount(s.admin.UpdateAccount(ctx, &pb.UpdateAccountRequest{Account: in.Name, Limits: in.Body.record()}))
 		})

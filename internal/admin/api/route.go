@@ -37,7 +37,10 @@ type call struct {
 
 // A visit is one request with a good token.
 type visit struct {
-	token Token
+	token  Token
+	secret string
+	// nullField names one of the body that must not be null, and is.
+	nullField string
 	// body is set once it has been read and found valid. No call takes a secret.
 	body any
 }
@@ -71,6 +74,9 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		v := ctx.Value(visitKey{}).(*visit)
+		if v.nullField != "" {
+			return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("%.80q is null; give it a value, or leave it out", v.nullField))
+		}
 		if sent, ok := any(in).(interface{ content() any }); ok {
 			v.body = sent.content()
 		}
@@ -84,6 +90,10 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		defer done()
 		if err := s.checkAccount(ctx, v.token); err != nil {
 			return nil, explain(err)
+		}
+		// The caller may have held its body back, or waited for the ledger.
+		if token, err := s.config.Tokens.find(v.secret); errors.Is(err, fs.ErrNotExist) || token.expired() {
+			return nil, huma.ErrorWithHeaders(huma.Error401Unauthorized("the token was revoked, or expired, while the call waited"), http.Header{"Www-Authenticate": {"Bearer"}})
 		}
 		out, err := do(ctx, v.token, in)
 		if err != nil {
@@ -115,7 +125,7 @@ func (s *Server) require(c call) func(huma.Context, func(huma.Context)) {
 		case !slices.Contains(token.Scopes, c.scope):
 			refuse(http.StatusForbidden, fmt.Sprintf("this call needs the scope %s, which token %q lacks", c.scope, token.Name))
 		default:
-			v := &visit{token: token}
+			v := &visit{token: token, secret: secret, nullField: s.nullField(ctx)}
 			if next(huma.WithValue(ctx, visitKey{}, v)); ctx.Method() != http.MethodGet {
 				v.log(ctx)
 			}
