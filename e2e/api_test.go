@@ -203,7 +203,9 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 
 		require.Equal(t, http.StatusOK, n.pushClip(create("show")))
 		require.Equal(t, http.StatusUnauthorized, n.pushClip(key))
-		require.Len(t, n.viewer("show").await(n.Gateways[1], "240p", 2), 2, "its positions go on")
+		entries := n.viewer("show").await(n.Gateways[1], "240p", 2)
+		require.Len(t, entries, 1, "the deleted channel's video is gone")
+		require.EqualValues(t, 1, entries[0].position, "its positions go on")
 		root.call(200, "POST /v1/channels/show/rotate-key")
 		require.Equal(t, "stopped", h.await("broadcast.ended/show/2")["reason"])
 	})

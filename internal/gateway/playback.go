@@ -12,6 +12,7 @@ import (
 func (g *gateway) newLiveRoute() *hls.Handler {
 	return &hls.Handler{
 		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
+		HasSuccessor: g.Registry.HasSuccessor,
 		// Each held request has a slot. Half are left for recordings, the channels of other playlist groups, and senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	}
@@ -24,6 +25,6 @@ func (g *gateway) playback() *viewers.Router {
 	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
 	recorded.Hold = vod.HoldPolicy{MaxHeld: g.live.MaxHeld / 2, Healthy: func() bool { return g.Peers.Health() == nil && !g.Peers.Draining() }}
 	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(g.live), "vod": recorded}
-	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current}
-	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Turn: g.readers.Turn}
+	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen, MoneyOutage: g.Peers.MoneyOutage}
+	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Turn: g.readers.Turn}
 }

@@ -20,7 +20,11 @@ func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*p
 }
 
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {
-	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetRateCap{SetRateCap: r}})
+	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_SetRateCap{SetRateCap: r}})
+	if err == nil {
+		err = s.awaitGateways(ctx)
+	}
+	return a, err
 }
 
 func (s *service) WithdrawFunds(ctx context.Context, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
@@ -35,6 +39,9 @@ func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest)
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
 		err = s.bars.await(ctx, "")
+	}
+	if err == nil && r.GetSuspended() {
+		err = s.awaitGateways(ctx)
 	}
 	return a, err
 }
@@ -75,10 +82,22 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || c.AccessVersion > 0) {
 		err = s.bars.await(ctx, r.Name)
 	}
+	if err == nil && restricts(r) {
+		err = s.awaitGateways(ctx)
+	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
 	}
 	return c, err
+}
+
+// restricts reports whether a change can take away something that gateways allow by their copies.
+func restricts(r *pb.UpdateChannelRequest) bool {
+	if r.Delete || r.GetSuspended() || len(r.StreamKeyHash) > 0 {
+		return true
+	}
+	s := r.Settings
+	return s != nil && (s.GetPrivate() || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {

@@ -48,7 +48,7 @@ func (b *bars) setAccess(c *pb.Channel, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	order := b.pending[c.Name]
-	order.Access = playlist.Access{Version: version, Private: c.Settings.GetPrivate(), CreationID: c.CreationId}
+	order.Access = playlist.AccessOf(c, version)
 	b.pending[c.Name] = order
 }
 

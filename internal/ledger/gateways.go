@@ -25,8 +25,14 @@ func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.Star
 }
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {
-	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) { return s.machine.Sync(r) })
-	if err != nil || peerOf(ctx).Role != proof.RoleGateway {
+	peer := peerOf(ctx)
+	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) {
+		if peer.Role == proof.RoleGateway {
+			s.copies.note(s.node.Status(moneyGroup).Term, peer.Name, r.Version)
+		}
+		return s.machine.Sync(r)
+	})
+	if err != nil || peer.Role != proof.RoleGateway {
 		return reply, err
 	}
 	for i, c := range reply.Channels {

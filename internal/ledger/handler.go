@@ -107,7 +107,11 @@ type (
 	seenKey struct{}
 )
 
-func peerOf(ctx context.Context) identity.Peer { return ctx.Value(peerKey{}).(identity.Peer) }
+// peerOf returns the caller. It has no role and no key where the node calls itself.
+func peerOf(ctx context.Context) identity.Peer {
+	peer, _ := ctx.Value(peerKey{}).(identity.Peer)
+	return peer
+}
 
 func (s *service) handler() http.Handler {
 	options := connect.WithHandlerOptions(
@@ -134,7 +138,7 @@ func (s *service) handler() http.Handler {
 	})
 }
 
-// intercept checks the caller's role, and gives every error its code.
+// intercept checks the caller's role and, after any wait, its key. It gives every error its code.
 func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		procedure := request.Spec().Procedure
@@ -146,7 +150,9 @@ func (s *service) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
 		} else if err = awaitTurn(ctx, procedure); err == nil {
 			s.awaitLeader(ctx, request.Header())
-			response, err = next(ctx, request)
+			if err = s.checkKey(ctx, keyChecks[procedure]); err == nil {
+				response, err = next(ctx, request)
+			}
 		}
 		if err == nil {
 			callsTotal.WithLabelValues(method, "ok").Inc()

@@ -97,6 +97,8 @@ func run(ctx context.Context, cfg Config) error {
 	s.node, s.evidence.dir, s.docket = node, evidenceDir, disputes
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
+	s.leader, s.revocations.List = client.New(network, id), s.listRevokedAtLeader
+	defer s.leader.Close()
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -129,7 +131,7 @@ func run(ctx context.Context, cfg Config) error {
 	go disputes.Run(ctx)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
-			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())
+			node.Protocol(), playlists.Protocol(), s.withKeyCheck(playlists.InspectProtocol()))
 	})
 	tasks.Go(func() error {
 		s.found(ctx, cfg.Dir)

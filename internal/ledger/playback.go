@@ -37,7 +37,7 @@ func (s *service) withSecrets(a *pb.Account) *pb.Account {
 }
 
 func (s *service) createKey(ctx context.Context, r *pb.CreateSigningKeyRequest) (*pb.SigningKey, error) {
-	return change[*pb.SigningKey](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CreateSigningKey{CreateSigningKey: r}})
+	return change[*pb.SigningKey](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateSigningKey{CreateSigningKey: r}})
 }
 
 func (s *service) CreateSigningKey(ctx context.Context, r *pb.CreateSigningKeyRequest) (*pb.SigningKey, error) {
@@ -51,7 +51,7 @@ func (s *service) CreateSigningKey(ctx context.Context, r *pb.CreateSigningKeyRe
 }
 
 func (s *service) RevokeSigningKey(ctx context.Context, r *pb.RevokeSigningKeyRequest) (*pb.SigningKey, error) {
-	key, err := change[*pb.SigningKey](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_RevokeSigningKey{RevokeSigningKey: r}})
+	key, err := change[*pb.SigningKey](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_RevokeSigningKey{RevokeSigningKey: r}})
 	// A caller who tries again, and hears that the key is gone, takes it for revoked too.
 	if err := s.bars.await(ctx, ""); err != nil {
 		return nil, err
@@ -83,6 +83,9 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 	// A JWT counts whole seconds, so this rounds up.
 	expires := time.Unix(time.Now().Unix()+1+int64(r.Seconds), 0)
 	grant := playtoken.Grant{PlaybackID: money.PlaybackID(channel), Recording: r.Recording}
+	if peer := peerOf(ctx); peer.Role == proof.RoleAdmin {
+		grant.Admin = peer.Name
+	}
 	token, err := playtoken.Sign(key.Id, s.secretOf(channel.Account, key), grant, expires)
 	return &pb.PlaybackToken{Token: token, ExpiresUnixMs: expires.UnixMilli()}, err
 }

@@ -3,20 +3,21 @@ package ledger
 import (
 	"context"
 	"slices"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) {
-	if err := s.readIndex(ctx); err != nil {
-		return nil, err
-	}
 	member := slices.ContainsFunc(s.node.Members(), func(m raft.Member) bool { return m.Name == r.Name })
 	switch {
 	case r.Role == proof.RoleAdmin.String() && r.Name == peerOf(ctx).Name:
@@ -24,7 +25,16 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	case r.Role == proof.RoleLedger.String() && member:
 		return nil, money.Refuse(money.Unmet, "ledger node %q still counts toward the majority; run `tombola ledger remove %s` first", r.Name, r.Name)
 	}
-	return change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
+	revoked, err := change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
+	if err != nil {
+		return nil, err
+	}
+	leasesEnd := time.Now().Add(client.RevocationLease)
+	if err := s.awaitGateways(ctx); err != nil {
+		return nil, err
+	}
+	pace.Sleep(ctx, time.Until(leasesEnd))
+	return revoked, ctx.Err()
 }
 
 func (s *service) ListRevoked(ctx context.Context, _ *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
@@ -33,7 +43,93 @@ func (s *service) ListRevoked(ctx context.Context, _ *pb.ListRevokedRequest) (*p
 	})
 }
 
-// trust classifies a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
+// A keyCheck says how a method learns that its caller's key is revoked.
+type keyCheck int
+
+const (
+	// byReadIndex is for a method that only the leader answers.
+	byReadIndex keyCheck = iota
+	// byMethod saves the busiest of those a round: each begins with a read index, or is refused where its command is applied.
+	byMethod
+	// byLeadersList is for a method that any node answers.
+	byLeadersList
+	// byLeadersListIfAny is for one that must be answered in an outage too, when it goes by the node's own copy.
+	// None of these changes the ledger, or gives out video, money or secrets.
+	byLeadersListIfAny
+)
+
+// keyChecks has the methods that are not checked by a read index.
+var keyChecks = map[string]keyCheck{
+	api.LedgerServiceSyncProcedure:        byMethod,
+	api.LedgerServiceBuyBooksProcedure:    byMethod,
+	api.LedgerServiceLodgeProcedure:       byMethod,
+	api.LedgerServiceReportProcedure:      byMethod,
+	api.LedgerServiceListRevokedProcedure: byMethod,
+
+	api.LedgerServicePollProcedure:               byLeadersList,
+	api.LedgerServiceRedeemProcedure:             byLeadersList,
+	api.LedgerServiceWithdrawOutputProcedure:     byLeadersList,
+	api.LedgerServiceKeepEvidenceProcedure:       byLeadersList,
+	api.LedgerServiceGetEvidenceProcedure:        byLeadersList,
+	api.LibraryServiceAnnounceRecordingProcedure: byLeadersList,
+	api.LibraryServiceConfirmWithdrawalProcedure: byLeadersList,
+	api.DocketServiceFileDisputeProcedure:        byLeadersList,
+	api.DocketServiceOfferEvidenceProcedure:      byLeadersList,
+	api.DocketServiceGetDisputeProcedure:         byLeadersList,
+
+	api.LedgerServiceGetNodeProcedure:         byLeadersListIfAny,
+	api.RecorderServiceListRecordersProcedure: byLeadersListIfAny,
+	api.RecorderServiceFollowProcedure:        byLeadersListIfAny,
+	api.DocketServiceListDisputesProcedure:    byLeadersListIfAny,
+}
+
+// checkKey refuses a caller whose revocation had returned before the call, though this node may not have applied it.
+func (s *service) checkKey(ctx context.Context, how keyCheck) (err error) {
+	peer, revoked := peerOf(ctx), false
+	switch {
+	case peer.Role == proof.RoleNone, how == byMethod:
+	case how == byReadIndex:
+		err = s.readIndex(ctx)
+	case how == byLeadersList:
+		revoked, err = s.revocations.Revoked(ctx, peer)
+	default:
+		revoked = s.revocations.KnownRevoked(ctx, peer)
+	}
+	if revoked {
+		return money.ErrRevoked(holderOf(peer))
+	}
+	return err
+}
+
+// withKeyCheck is checkKey for a link.
+func (s *service) withKeyCheck(protocol transport.Protocol) transport.Protocol {
+	serve := protocol.Serve
+	protocol.Serve = func(ctx context.Context, conn *transport.Conn) error {
+		if err := s.checkKey(context.WithValue(ctx, peerKey{}, conn.Peer()), byLeadersList); err != nil {
+			return err
+		}
+		return serve(ctx, conn)
+	}
+	return protocol
+}
+
+// listRevokedAtLeader makes one attempt, at the leader that this node knows.
+func (s *service) listRevokedAtLeader(ctx context.Context, r *pb.ListRevokedRequest) (*pb.ListRevokedResponse, error) {
+	switch leader := s.node.Status(moneyGroup).Leader; leader.Name {
+	case "":
+		return nil, &raft.NotLeaderError{}
+	case s.name:
+		return s.ListRevoked(ctx, r)
+	default:
+		return s.leader.Node(leader.Address).ListRevoked(ctx, r)
+	}
+}
+
+func holderOf(peer identity.Peer) *pb.Holder {
+	return &pb.Holder{Role: peer.Role.String(), Name: peer.Name}
+}
+
+// trust classifies a peer by what this node has applied, which may be behind. checkKey has the last word.
 func (s *service) trust(peer identity.Peer) transport.Trust {
 	switch {
 	case s.machine.Revoked(peer.Role, peer.Name):

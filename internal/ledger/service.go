@@ -11,6 +11,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -38,6 +39,10 @@ type service struct {
 	voids       voidWait
 	leaderWatch leaderWatch
 	edits       editPace
+	copies      gatewayCopies
+	revocations client.Revocations
+	// leader is only for revocations, so that they never wait behind evidence.
+	leader *client.Client
 	// disk is the folder's.
 	disk, archiveDisk atomic.Pointer[vfs.DiskUsage]
 	archiveSharesDisk bool
@@ -61,11 +66,15 @@ func (s *service) sign(statement proof.Statement) []byte {
 }
 
 // readIndex returns once the machine holds all that was committed before the call. Only a leader's does.
+// It refuses a caller whose key is revoked by then.
 func (s *service) readIndex(ctx context.Context) error {
 	done := make(chan error, 1)
 	s.node.ReadIndex(moneyGroup, func(err error) { done <- err })
 	select {
 	case err := <-done:
+		if peer := peerOf(ctx); err == nil && s.machine.Revoked(peer.Role, peer.Name) {
+			return money.ErrRevoked(holderOf(peer))
+		}
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
@@ -73,7 +82,8 @@ func (s *service) readIndex(ctx context.Context) error {
 }
 
 func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Message, error) {
-	cmd.UnixMs, cmd.Leadership = s.playlists.Date(), s.leadershipBase+s.node.Status(moneyGroup).Term
+	term := s.node.Status(moneyGroup).Term
+	cmd.UnixMs, cmd.Leadership = s.playlists.Date(), s.leadershipBase+term
 	cmd.Version = s.machine.VersionOf(cmd)
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
@@ -85,6 +95,9 @@ func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Mess
 	})
 	select {
 	case result := <-done:
+		if result.Err == nil {
+			s.copies.lead(term)
+		}
 		if result.Decision != nil {
 			slog.Info("ledger change", "change", money.Describe(cmd))
 		}
@@ -115,6 +128,9 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 	tenant := cmd.Caller.GetTenant()
 	cmd.Caller = callerOf(ctx)
 	cmd.Caller.Tenant = tenant
+	if peer := peerOf(ctx); peer.Role != proof.RoleNone && peer.Role != proof.RoleGateway && s.machine.KnowsHolders() {
+		cmd.Caller.Holder = holderOf(peer)
+	}
 	cmd.Caller.Seen, _ = ctx.Value(seenKey{}).(*uint64)
 	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })
 	return err

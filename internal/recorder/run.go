@@ -74,7 +74,7 @@ func Run(ctx context.Context, config Config) error {
 		}
 		roleOf := func(r *http.Request) proof.Role { return transport.PeerOf(r.Context()).Role }
 		port := transport.NewLinkServer(p.trust, config.MemoryMB<<20/32)
-		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), p.Handler(roleOf))
+		return port.Serve(ctx, link, p.Identity.ServerTLS(p.Network), withKeyCheck(p.ledger, p.Handler(roleOf)))
 	})
 	return tasks.Wait()
 }

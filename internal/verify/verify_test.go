@@ -81,9 +81,11 @@ func (b *broadcast) serve(t *testing.T, alter cdn) string {
 	gateway := http.Handler(&viewers.Router{
 		Routes: map[string]viewers.Route{"hls": &hls.Handler{
 			Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Clock: func(string) playlist.Time { return 0 },
+			HasSuccessor:  func(string, playlist.Access) bool { return false },
 			SeenElsewhere: func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 },
 		}},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
+		Stamp:     func(string) viewers.Stamp { return viewers.Stamp{} },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	})
 	fetch := func(path string) *httptest.ResponseRecorder {

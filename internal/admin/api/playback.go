@@ -31,7 +31,7 @@ func (s *Server) routePlayback() {
 			if err != nil {
 				return manage.SigningKey{}, err
 			}
-			return s.admin.NewSigningKey(ctx, account, string(in.Body.Name))
+			return s.actingFor(token).NewSigningKey(ctx, account, string(in.Body.Name))
 		})
 	route(s, call{"listSigningKeys", "GET /v1/accounts/{name}/signing-keys", ScopeRead, "List signing keys, without their secrets", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.SigningKeys, error) {
@@ -45,7 +45,7 @@ func (s *Server) routePlayback() {
 		func(ctx context.Context, token Token, in *signingKeyPath) error {
 			account, err := token.reach(in.Name)
 			if err == nil {
-				_, err = s.admin.RevokeSigningKey(ctx, &pb.RevokeSigningKeyRequest{Account: account, Id: in.ID})
+				_, err = s.admin.RevokeSigningKey(ctx, &pb.RevokeSigningKeyRequest{Account: account, Id: in.ID, AsTenant: token.Account != ""})
 			}
 			return err
 		})

@@ -52,7 +52,7 @@ type SigningKeys struct {
 
 // NewSigningKey returns it with its secret.
 func (c Client) NewSigningKey(ctx context.Context, account, name string) (SigningKey, error) {
-	key, err := c.CreateSigningKey(ctx, &pb.CreateSigningKeyRequest{Account: account, Name: name})
+	key, err := c.CreateSigningKey(ctx, &pb.CreateSigningKeyRequest{Account: account, Name: name, AsTenant: c.Tenant})
 	return describeKey(key), err
 }
 

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -24,10 +26,12 @@ type origin struct {
 	reads   int
 	clock   playlist.Time
 	busy    bool
-	lent    int
-	blobs   map[proof.Hash][]byte
-	route   *Handler
-	handler *viewers.Router
+	// storeErr, if set, is why bytes that are missing could not be had.
+	storeErr error
+	lent     int
+	blobs    map[proof.Hash][]byte
+	route    *Handler
+	handler  *viewers.Router
 }
 
 func newOrigin() *origin {
@@ -40,10 +44,12 @@ func newOrigin() *origin {
 func (o *origin) restart() {
 	o.route = &Handler{Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" }}
 	o.route.SeenElsewhere = func(context.Context, string, playlist.Cursor) (*playlist.View, playlist.Time) { return nil, 0 }
+	o.route.HasSuccessor = func(string, playlist.Access) bool { return false }
 	o.route.Clock = func(string) playlist.Time { return o.clock }
 	o.handler = &viewers.Router{
 		Routes:    map[string]viewers.Route{"hls": o.route},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
+		Stamp:     func(string) viewers.Stamp { return viewers.Stamp{} },
 		Turn: func(_ *http.Request, _ string, bytes int) error {
 			if o.busy && bytes > 0 {
 				return errors.New("no CPU")
@@ -106,7 +112,7 @@ func (o *origin) lend(hash proof.Hash, holders [2]string) ([][]byte, func(), err
 		o.lent++
 		return slices.Collect(slices.Chunk(data, 300)), func() { o.lent-- }, nil
 	}
-	return nil, nil, errors.New("no holder")
+	return nil, nil, cmp.Or(o.storeErr, segmentstore.ErrNotFound)
 }
 
 func (o *origin) keep(data []byte) proof.Hash {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -135,7 +136,10 @@ func (h *Handler) send(r *viewers.Request, f file) error {
 		f.answer.Pieces = pieces
 		return r.Send(f.answer)
 	}
-	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
+	// Players give up on a 404, so it is only for bytes that their holders have dropped, and that the playlist provably no longer lists.
+	if !errors.Is(err, segmentstore.ErrNotFound) {
+		return errNoHolder
+	}
 	if p, err := h.read(r.Context(), r.Name, nil); err == nil && f.position < p.view.First {
 		return errNoSegment
 	}

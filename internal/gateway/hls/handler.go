@@ -40,6 +40,8 @@ type Handler struct {
 	Bytes     Bytes
 	// Known keeps requests for made-up channels away from the ledger.
 	Known func(ctx context.Context, channel string) bool
+	// HasSuccessor reports whether a view with this access is known to be that of a deleted channel whose name another has taken.
+	HasSuccessor func(channel string, access playlist.Access) bool
 	// AwaitGroup waits while no gateway can read the channel's playlist, and reports whether this one should try again.
 	AwaitGroup func(ctx context.Context, channel string) bool
 	// MaxHeld is how many requests may wait so.
@@ -95,6 +97,9 @@ func (h *Handler) read(ctx context.Context, channel string, wait *target) (*page
 		return nil, viewers.ErrNotCurrent
 	}
 	p := h.pages.of(channel, view, h.Clock(channel))
+	if view.IsInherited() {
+		return nil, errOffAir
+	}
 	if wait != nil && !answers(view, *wait) {
 		return nil, errLate
 	}

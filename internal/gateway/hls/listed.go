@@ -66,7 +66,7 @@ func (h *Handler) withWithdrawals(ctx context.Context, channel string, p *page) 
 // stillShows reports whether a view of any age says of the target what a current one would.
 // What has aged out since may have been taken down.
 func (h *Handler) stillShows(channel string, view *playlist.View, currentAt playlist.Time, wanted target) bool {
-	if !wanted.settledIn(view) {
+	if !wanted.settledIn(view) || h.HasSuccessor(channel, view.Access) {
 		return false
 	}
 	var listedUntil playlist.Time

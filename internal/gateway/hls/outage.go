@@ -17,8 +17,18 @@ var heldReads = promauto.NewGauge(prometheus.GaugeOpts{
 
 // Current returns a channel's view as of some moment after the call, or nil if it has never broadcast.
 func (h *Handler) Current(ctx context.Context, channel string) (*playlist.View, error) {
+	return prove(func() (*page, error) { return h.readThroughOutage(ctx, channel) })
+}
+
+// TryCurrent is Current, but does not wait out an outage.
+func (h *Handler) TryCurrent(ctx context.Context, channel string) (*playlist.View, error) {
+	return prove(func() (*page, error) { return h.read(ctx, channel, nil) })
+}
+
+// prove notes when the read of a page began.
+func prove(read func() (*page, error)) (*playlist.View, error) {
 	began := time.Now()
-	p, err := h.readThroughOutage(ctx, channel)
+	p, err := read()
 	if errors.Is(err, errOffAir) {
 		return nil, nil
 	} else if err != nil {

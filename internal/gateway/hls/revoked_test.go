@@ -2,6 +2,8 @@ package hls
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 )
 
 func TestAHeldRequestIsRefusedIfItsViewerMayNoLongerWatch(t *testing.T) {
@@ -32,4 +35,44 @@ func TestAHeldRequestIsRefusedIfItsViewerMayNoLongerWatch(t *testing.T) {
 		require.Equal(t, 403, (<-media).Code)
 		require.Equal(t, 403, (<-segment).Code)
 	})
+}
+
+func TestABlockedRequestIsJudgedAgainIfAccessHasChangedOrItsTokenHasExpired(t *testing.T) {
+	for _, expires := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOrigin()
+			o.show(playlist.View{Entries: o.entries(0, 3)})
+			var ended atomic.Bool
+			o.handler.Stamp = func(string) viewers.Stamp { return viewers.Stamp{Fresh: ended.Load() && !expires} }
+			o.handler.Authorise = func(context.Context, viewers.Subject, string) (string, error) {
+				if ended.Load() {
+					return "", viewers.ErrNoToken
+				}
+				return "", nil
+			}
+			life := map[bool]time.Duration{false: time.Hour, true: time.Second}[expires]
+			token, err := playtoken.Sign("site", "secret", playtoken.Grant{PlaybackID: "news.1"}, time.Now().Add(life))
+			require.NoError(t, err)
+			time.AfterFunc(2*time.Second, func() {
+				ended.Store(true)
+				o.show(playlist.View{Entries: o.entries(0, 4)})
+			})
+			w := httptest.NewRecorder()
+			o.handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/t/"+token+"/hls/news/240p.m3u8?_HLS_msn=3", nil))
+			require.Equal(t, 403, w.Code)
+		})
+	}
+}
+
+func TestNothingOfADeletedChannelIsServedUnderItsNamesake(t *testing.T) {
+	o := newOrigin()
+	entries := o.entries(0, 3)
+	o.show(playlist.View{Entries: entries})
+	require.Equal(t, 200, o.get(segmentPath(2, "240p")).Code)
+
+	o.route.HasSuccessor = func(_ string, access playlist.Access) bool { return access.IsOfNamesake(2, true) }
+	o.show(playlist.View{Entries: entries, Ended: true, Access: playlist.Access{Version: 9, CreationID: 2, Recreated: true, FirstOwn: 3}})
+	for _, file := range []string{segmentPath(2, "240p"), "2.proof", "240p.m3u8", "index.m3u8"} {
+		require.Equal(t, 404, o.get(file).Code, file)
+	}
 }

@@ -65,6 +65,12 @@ func (all standings) health() error {
 	return nil
 }
 
+// MoneyOutage says whether the gateways that answer have all been without the money group for a while, or whether this one is alone in that.
+func (w *Watch) MoneyOutage() (shared, own bool) {
+	l := (*w.standings.Load())[0].loneLag // It is the same in each group's standing.
+	return time.Duration(l) <= -unfitAfter, l.cutOff()
+}
+
 // AwaitGroup is for a playlist read that failed. It waits while no gateway reaches the channel's group, and then
 // reports true: the read is worth another try. It reports false as soon as another gateway would do better.
 func (w *Watch) AwaitGroup(ctx context.Context, channel string) bool {

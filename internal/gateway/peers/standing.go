@@ -31,6 +31,8 @@ type standing struct {
 	stranded bool
 	// groupLag is about the playlist group alone, and moneyLag about the money group.
 	groupLag, moneyLag lag
+	// loneLag is moneyLag, but takes a split for an outage that all share: a gateway that has died with the ledger looks the same.
+	loneLag lag
 }
 
 // standings has one for each playlist group. This gateway is unfit for a group's channels once it has lacked, for a while,
@@ -56,6 +58,7 @@ func (all standings) compare(elapsed time.Duration, own *vitals.Readiness, other
 	for group := range all {
 		s, lack := &all[group], own.Lacks(group)
 		s.compareReach(elapsed, group, own, split || isolated, answers)
+		s.loneLag = s.loneLag.after(elapsed, own.Money, isolated || slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Money }))
 		betterInReach := slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" })
 		// In a split, those that still answer are on the same side of the cut.
 		s.stranded = !betterInReach && (isolated || split && (!own.Money || !own.Groups[group]))

@@ -50,7 +50,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
-	in := a.request()
+	in, freshCopy := a.request(), p.Registry.Fresh()
 	t, err := p.accept(arriving, in)
 	if err != nil {
 		return ingest.Result{}, err
@@ -103,6 +103,9 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 		return ingest.Result{}, errNoWorkers
 	}
 	renditions := p.renditions(t)
+	if !freshCopy && p.termsHaveTightened(t) {
+		renditions = nil
+	}
 	if abandoned && !in.Pinned {
 		// Its publisher has gone to a gateway that can list all of it.
 		renditions = nil
@@ -115,6 +118,13 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 		return ingest.Result{}, err
 	}
 	return p.conclude(t, &entry, renditions, abandoned), nil
+}
+
+// termsHaveTightened reports whether a segment was planned with fewer checks or a higher rate cap than its channel has now.
+// If the copy of the ledger was stale then, that change may have returned before the segment was sent.
+func (p *Pipeline) termsHaveTightened(t *transcoding) bool {
+	now := p.Registry.Channel(t.Header.Channel)
+	return now != nil && now.Settings.GetCheckPercent() > t.channel.Settings.GetCheckPercent() || p.Registry.RateCap(t.Account) < t.RateCap
 }
 
 // accept checks a segment and its channel, and plans its jobs.

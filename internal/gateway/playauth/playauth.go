@@ -2,7 +2,9 @@
 //
 // A gateway's copy of the channels and signing keys may be behind. So each change to who may watch is also committed to the
 // channel's playlist, before its caller is answered, and a token is judged only by a copy that has reached the playlist's last one.
-// No clock takes part, but for the token's expiry. See journal/decisions/viewers/private-playback.md.
+// No clock takes part in that, but for the token's expiry. See journal/decisions/viewers/private-playback.md.
+//
+// A deletion or a turn to private also waits for every copy that is fresh. So such a copy can let in a viewer without a token.
 package playauth
 
 import (
@@ -14,7 +16,9 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/playtoken"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -22,11 +26,14 @@ const (
 	refreshLimit = 3 * time.Second
 	// A viewer without a token waits at most recheckLimit, for news that the channel has turned public.
 	recheckLimit = 500 * time.Millisecond
+	// doubtPoll paces a gateway that cannot tell yet whether an outage is its own.
+	doubtPoll = 100 * time.Millisecond
 )
 
 var (
-	errOtherVideo = errors.New("the playback token is for another channel or recording; its sub must be this channel's playback_id")
-	errBehind     = viewers.Refuse(http.StatusServiceUnavailable, "this gateway cannot learn who may watch; try again, or try another gateway")
+	errOtherVideo   = errors.New("the playback token is for another channel or recording; its sub must be this channel's playback_id")
+	errMakerRevoked = errors.New("the playback token was made by an admin whose key is revoked")
+	errBehind       = viewers.Refuse(http.StatusServiceUnavailable, "this gateway cannot learn who may watch; try again, or try another gateway")
 )
 
 // A Gate is safe for concurrent use.
@@ -34,6 +41,21 @@ type Gate struct {
 	Registry *registry.Registry
 	// Current returns a channel's playlist as of some moment after the call, or nil if it has never broadcast.
 	Current func(ctx context.Context, channel string) (*playlist.View, error)
+	// TryCurrent is Current, but does not wait out an outage.
+	TryCurrent func(ctx context.Context, channel string) (*playlist.View, error)
+	// LastSeen returns the playlist that was read last, or nil.
+	LastSeen func(channel string) (*playlist.View, playlist.Time)
+	// MoneyOutage says whether no gateway reaches the money group, or only this one does not. Neither holds at first.
+	MoneyOutage func() (shared, own bool)
+}
+
+// Stamp is the router's step of that name.
+func (g Gate) Stamp(channel string) viewers.Stamp {
+	stamp := viewers.Stamp{Fresh: g.Registry.Fresh(), Copy: g.Registry.AccessChanges(channel)}
+	if view, _ := g.LastSeen(channel); view != nil {
+		stamp.Playlist = view.Access.Version
+	}
+	return stamp
 }
 
 // Authorise is the router's step.
@@ -47,28 +69,66 @@ func (g Gate) Authorise(ctx context.Context, subject viewers.Subject, token stri
 	}
 	access := g.Registry.Access(subject.Channel)
 	if upToDate := view != nil && access.Known && access.Version >= view.Access.Version; upToDate {
-		// An unknown key may be a new one, of which playlists are not told. So that is judged again below.
-		if err := judge(access, view, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) {
+		// Playlists are not told of new keys, nor of revoked admins. So those are judged again below.
+		if err := g.judge(access, view, subject, token); !errors.Is(err, playtoken.ErrUnknownKey) && !errors.Is(err, errBehind) {
 			return access.PlaybackID, refusalOf(err)
 		}
 	}
 	if access, err = g.refreshed(ctx, subject.Channel); err != nil {
 		return "", err
 	}
-	return access.PlaybackID, refusalOf(judge(access, view, subject, token))
+	return access.PlaybackID, refusalOf(g.judge(access, view, subject, token))
 }
 
-// withoutToken may let a viewer in by a copy that is behind. The router then sends only what was listed as public.
+// withoutToken asks the playlist unless a fresh copy says that the channel is public. If no gateway reaches the ledger, it goes by
+// the copy, so that listed segments can still be fetched. The router then sends only what was listed as public.
 func (g Gate) withoutToken(ctx context.Context, channel string) error {
-	if !g.Registry.Access(channel).Private {
-		return nil
+	for began := time.Now(); ; {
+		access := g.Registry.Access(channel)
+		if access.Fresh && access.Known && !access.Private {
+			return nil
+		}
+		view, err := g.tryCurrent(ctx, channel)
+		shared, own := g.MoneyOutage()
+		switch {
+		case err == nil:
+			return judgeWithoutToken(access, view)
+		case access.Private:
+			return viewers.ErrNoToken
+		case access.Deleted, own:
+			return errBehind
+		case !access.Known && !access.MayBeNew: // The copy has no room for it.
+			if view, err = g.Current(ctx, channel); err != nil {
+				return err
+			}
+			return judgeWithoutToken(access, view)
+		case shared, access.Fresh:
+			return nil
+		case time.Since(began) > registry.MaxAge || !pace.Sleep(ctx, doubtPoll):
+			return errBehind
+		}
 	}
+}
+
+func (g Gate) tryCurrent(ctx context.Context, channel string) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, recheckLimit)
 	defer cancel()
-	if view, err := g.Current(ctx, channel); err == nil && view != nil && !view.Access.Private {
+	return g.TryCurrent(ctx, channel)
+}
+
+// judgeWithoutToken takes a current view, which is nil if the channel has no video.
+func judgeWithoutToken(access registry.Access, view *playlist.View) error {
+	switch {
+	case view == nil && !access.Private:
 		return nil
+	case view != nil && view.Access.Deleted:
+		return viewers.ErrNoChannel
+	case view == nil, view.Access.Private:
+		return viewers.ErrNoToken
+	case access.Deleted && !view.Access.Recreated: // Before version 7, playlists were not told.
+		return errBehind
 	}
-	return viewers.ErrNoToken
+	return nil
 }
 
 // refreshed returns what the money group says after the call.
@@ -86,15 +146,24 @@ func (g Gate) refreshed(ctx context.Context, channel string) (registry.Access, e
 	return access, nil
 }
 
-func judge(access registry.Access, view *playlist.View, subject viewers.Subject, token string) error {
+func (g Gate) judge(access registry.Access, view *playlist.View, subject viewers.Subject, token string) error {
 	grant, err := playtoken.Verify(token, access.Secret)
-	if err == nil && !grant.Covers(playtoken.Grant{PlaybackID: access.PlaybackID, Recording: subject.Recording}) {
+	switch {
+	case err != nil:
+		return err
+	case !grant.Covers(playtoken.Grant{PlaybackID: access.PlaybackID, Recording: subject.Recording}):
 		return errOtherVideo
-	}
-	if err == nil && view != nil && view.Access.Version > 0 && view.Access.CreationID != access.CreationID {
+	case view != nil && view.Access.Version > 0 && view.Access.CreationID != access.CreationID:
 		return errBehind // The playlist is still that of an earlier channel of this name.
+	case grant.Admin == "":
+		return nil
+	case g.Registry.Revoked(proof.RoleAdmin, grant.Admin):
+		return errMakerRevoked
 	}
-	return err
+	if shared, _ := g.MoneyOutage(); !access.Fresh && !shared {
+		return errBehind
+	}
+	return nil
 }
 
 func refusalOf(err error) error {

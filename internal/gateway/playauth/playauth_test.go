@@ -20,14 +20,15 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A ledger has the channel "news". Its playlist group always answers, and its money group may be cut off.
+// A ledger has the channel "news". Either of its groups may be cut off.
 type ledger struct {
-	mu              sync.Mutex
-	version, syncs  uint64
-	creation        uint64
-	keys            []string
-	private, cutOff bool
-	access          playlist.Access
+	mu                                sync.Mutex
+	version, syncs                    uint64
+	creation                          uint64
+	keys                              []string
+	private, cutOff                   bool
+	deleted, noPlaylist, sharedOutage bool
+	access                            playlist.Access
 }
 
 func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
@@ -46,7 +47,7 @@ func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error
 func (l *ledger) channel() *v1.Channel {
 	return &v1.Channel{
 		Name: "news", Account: "acme", CreationId: l.creation, Certificate: canon.Marshal(&proof.Channel{Name: "news"}),
-		Settings: &v1.ChannelSettings{Private: new(l.private)},
+		Settings: &v1.ChannelSettings{Private: new(l.private)}, Deleted: l.deleted,
 	}
 }
 
@@ -60,7 +61,7 @@ func (l *ledger) change(do func()) {
 
 func (l *ledger) restrict(do func()) {
 	l.change(do)
-	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation}
+	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation, Deleted: l.deleted}
 }
 
 func (l *ledger) token(t *testing.T, key string) string {
@@ -69,12 +70,57 @@ func (l *ledger) token(t *testing.T, key string) string {
 	return token
 }
 
+func (l *ledger) gate(t *testing.T) Gate {
+	current := func(context.Context, string) (*playlist.View, error) {
+		if l.noPlaylist {
+			return nil, viewers.ErrNotCurrent
+		}
+		return &playlist.View{Access: l.access}, nil
+	}
+	gate := Gate{
+		Registry: registry.New(l, 1<<20), Current: current, TryCurrent: current,
+		LastSeen:    func(string) (*playlist.View, playlist.Time) { return &playlist.View{Access: l.access}, 0 },
+		MoneyOutage: func() (shared, own bool) { return l.sharedOutage, false },
+	}
+	go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
+	return gate
+}
+
+func TestAStaleCopyLetsNobodyInWithoutATokenUnlessNoGatewayHasTheLedger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(ledger)
+		gate := l.gate(t)
+		ask := func() error {
+			_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, "")
+			return err
+		}
+		time.Sleep(time.Second)
+		stamp := gate.Stamp("news")
+		l.restrict(func() { l.cutOff, l.private = true, true })
+		require.NotEqual(t, stamp, gate.Stamp("news"), "requests that wait are judged again")
+		time.Sleep(registry.MaxAge)
+		require.Equal(t, viewers.ErrNoToken, ask())
+		l.restrict(func() { l.private, l.deleted = false, true })
+		require.Equal(t, viewers.ErrNoChannel, ask())
+
+		l.noPlaylist = true
+		require.Equal(t, errBehind, ask())
+		l.sharedOutage = true
+		require.NoError(t, ask())
+
+		l.change(func() { l.cutOff = false })
+		time.Sleep(time.Second)
+		l.change(func() { l.cutOff = true })
+		time.Sleep(time.Minute)
+		require.Equal(t, errBehind, ask(), "it has seen the deletion")
+	})
+}
+
 func TestAGatewayThatIsBehindNeverJudgesByItsOldCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(ledger)
 		l.restrict(func() { l.private, l.keys = true, []string{"old"} })
-		gate := Gate{registry.New(l, 1<<20), func(context.Context, string) (*playlist.View, error) { return &playlist.View{Access: l.access}, nil }}
-		go gate.Registry.Follow(t.Context(), func(registry.Update) {}) //nolint:errcheck // It ends with the test.
+		gate := l.gate(t)
 		ask := func(token string) error {
 			_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token)
 			return err

@@ -1,6 +1,11 @@
 package registry
 
-import v1 "github.com/tombola-live/tombola/api/tombola/v1"
+import (
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
 
 // Access says who may watch a channel.
 type Access struct {
@@ -8,8 +13,12 @@ type Access struct {
 	Version uint64
 	// Known is false where Channel returns nil.
 	Known, Private bool
-	PlaybackID     string
-	CreationID     uint64
+	// Fresh says that every deletion and turn to private that has returned is in here. Those wait for each fresh copy.
+	Fresh bool
+	// Deleted says that the copy has lately seen the name deleted, and MayBeNew that it has room for the name and has never seen it.
+	Deleted, MayBeNew bool
+	PlaybackID        string
+	CreationID        uint64
 
 	keys []*v1.SigningKey
 }
@@ -17,11 +26,31 @@ type Access struct {
 // Access returns what the copy says now.
 func (d *Registry) Access(channel string) Access {
 	v := d.view.Load() // A read stores its channels before its view, so these are at least as new.
+	fresh := time.Now().Before(v.freshUntil)
 	c := d.Channel(channel)
 	if c == nil {
-		return Access{}
+		deleted, partial := d.channels.lacks(channel)
+		return Access{Fresh: fresh, Deleted: deleted, MayBeNew: !deleted && !partial}
 	}
-	return Access{Version: v.version, Known: true, Private: c.Settings.GetPrivate(), PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys()}
+	return Access{
+		Version: v.version, Known: true, Private: c.Settings.GetPrivate(), Fresh: fresh,
+		PlaybackID: c.playbackID, CreationID: c.CreationID, keys: v.accounts[c.Account].GetSigningKeys(),
+	}
+}
+
+// AccessChanges returns a number that changes whenever the copy hears that somebody may no longer watch a channel.
+func (d *Registry) AccessChanges(channel string) uint64 {
+	v, c := d.view.Load(), d.Channel(channel)
+	if c == nil {
+		return 0
+	}
+	return 1 + c.accessVersion + v.accounts[c.Account].GetRevocationVersion() + uint64(len(v.revoked))
+}
+
+// HasSuccessor reports whether a playlist with this access is not that of the channel that has the name in the copy.
+func (d *Registry) HasSuccessor(channel string, access playlist.Access) bool {
+	c := d.Channel(channel)
+	return c != nil && access.IsOfNamesake(c.CreationID, c.recreated)
 }
 
 // Secret returns that of one of the account's signing keys, or nothing.

@@ -35,6 +35,7 @@ type shelf struct {
 	partial       bool
 	// dropped waits for the next Update.
 	dropped []string
+	deleted tombstones
 }
 
 // A heldChannel has a place among the sending if it has a slot, and otherwise among the idle.
@@ -97,6 +98,31 @@ func (d *Registry) MayExist(ctx context.Context, name string) bool {
 	defer d.Want(name)()
 	confirmed := d.Confirm(ctx) // It may be moments old, and already showing at another gateway.
 	return !confirmed || d.Channel(name) != nil || !d.Knows(name)
+}
+
+// lacks says why the shelf may not have a name.
+func (s *shelf) lacks(name string) (deleted, partial bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.deleted.young[name] || s.deleted.old[name], s.partial
+}
+
+// tombstones has the names that were deleted last, so that an outage of the ledger does not bring their video back.
+type tombstones struct{ young, old map[string]bool }
+
+// channelsPerTombstone keeps them to about a hundredth of the shelf's memory.
+const channelsPerTombstone = 8
+
+func (t *tombstones) note(name string, deleted bool, mostChannels int) {
+	if !deleted {
+		delete(t.young, name)
+		delete(t.old, name)
+		return
+	}
+	if t.young == nil || len(t.young) > mostChannels/channelsPerTombstone {
+		t.young, t.old = map[string]bool{}, t.young
+	}
+	t.young[name] = true
 }
 
 // Keep says that a sender has just shown a channel's key. Neither viewers nor other channels' changes can then push it out.
@@ -211,6 +237,7 @@ func (s *shelf) take(channels []*Channel, asked []string, accounts map[string]bo
 }
 
 func (s *shelf) put(c *Channel, u *Update) {
+	s.deleted.note(c.name, c.deleted, s.most)
 	h := s.held[c.name]
 	switch {
 	case h == nil && c.deleted:

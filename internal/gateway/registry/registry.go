@@ -17,6 +17,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -24,7 +25,7 @@ import (
 
 const (
 	// MaxAge is the oldest that the copy may be while the gateway dispatches, counted from when it was asked for.
-	MaxAge    = 5 * time.Second
+	MaxAge    = client.SyncLease
 	syncEvery = 250 * time.Millisecond
 	// Unauthenticated peers can cause a Refresh, so those are paced.
 	refreshEvery = 20 * time.Millisecond
@@ -52,6 +53,8 @@ type Channel struct {
 	name, playbackID   string
 	suspended, deleted bool
 	ends               uint32
+	recreated          bool
+	accessVersion      uint64
 }
 
 // Adds reports whether the channel has the rendition of that name that needs no worker.
@@ -180,6 +183,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
 			name: record.GetName(), playbackID: money.PlaybackID(record),
 			suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
+			recreated: record.GetRecreated(), accessVersion: record.GetAccessVersion(),
 		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
@@ -205,7 +209,7 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 			return nil
 		case <-ticker.C:
 		case <-d.hurry:
-			time.Sleep(refreshEvery)
+			pace.Sleep(ctx, refreshEvery)
 		}
 		done := *d.next.Swap(new(make(chan struct{})))
 		// An answer that took most of MaxAge would be stale on arrival, so ask again instead.
@@ -214,6 +218,9 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		cancel()
 		if err == nil {
 			apply(update)
+		}
+		if len(update.GetChannels()) > 0 {
+			d.readSoon() // The call that changed one may be waiting, and the next read says that this copy has it.
 		}
 		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied || client.Restored(err) {
 			return err
@@ -226,13 +233,17 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 // Refresh waits for one more read, for a caller who may know of something just created.
 func (d *Registry) Refresh(ctx context.Context) {
 	done := *d.next.Load()
-	select {
-	case d.hurry <- struct{}{}:
-	default:
-	}
+	d.readSoon()
 	select {
 	case <-done:
 	case <-ctx.Done():
+	}
+}
+
+func (d *Registry) readSoon() {
+	select {
+	case d.hurry <- struct{}{}:
+	default:
 	}
 }
 

@@ -1,6 +1,9 @@
 package viewers
 
-import "regexp"
+import (
+	"net/http"
+	"regexp"
+)
 
 // checksTokens is the Connection option of a cache that asks a gateway about each viewer's token, as deploy/nginx.conf does.
 // No proxy passes that header on, so a viewer cannot say it for a cache that does not check.
@@ -39,4 +42,17 @@ func (r *Request) setCaching(c caching) {
 	if r.Header.Get("Connection") == checksTokens {
 		header["X-Accel-Expires"] = c.seconds
 	}
+}
+
+// uncachedRefusals is for http.ServeContent, which would give a 412 the life of the file. A cache could then give it to every viewer.
+type uncachedRefusals struct {
+	http.ResponseWriter
+	request *Request
+}
+
+func (w uncachedRefusals) WriteHeader(status int) {
+	if status == http.StatusPreconditionFailed {
+		w.request.setCaching(uncached)
+	}
+	w.ResponseWriter.WriteHeader(status)
 }

@@ -8,14 +8,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/protocol/playtoken"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	// sendLimit frees the bytes that a viewer who stopped reading would pin.
 	sendLimit = time.Minute
-	// authorisedFor is as long as a blocking reload may wait. A request that takes longer, as in an outage, is authorised again.
+	// authorisedFor is as long as a blocking reload may wait. A request that takes longer, as in an outage, is always authorised again.
 	authorisedFor = 6 * time.Second
+	// expiryStep is the least wait after which a token's expiry is read again.
+	expiryStep = 10 * time.Millisecond
 	// reauthoriseLimit bounds that, since the answer is in memory meanwhile.
 	reauthoriseLimit = 6 * time.Second
 )
@@ -38,6 +41,7 @@ type Request struct {
 	token      string
 	hadTurn    bool
 	authorised time.Time
+	stamp      Stamp
 }
 
 // An Answer is what a route sends.
@@ -80,9 +84,11 @@ func (r *Request) LimitSending() (cut func()) {
 	return func() { _ = control.SetWriteDeadline(time.Now()) }
 }
 
-// reauthoriseIfLate refuses a viewer who has lost the right to watch while the request waited.
-func (r *Request) reauthoriseIfLate() error {
-	if time.Since(r.authorised) <= authorisedFor {
+// reauthorise refuses a viewer who has lost the right to watch while the request waited.
+func (r *Request) reauthorise() error {
+	waited := time.Since(r.authorised)
+	expired := waited > expiryStep && r.HasToken() && playtoken.HasExpired(r.token)
+	if waited <= authorisedFor && !expired && r.router.Stamp(r.Subject.Channel) == r.stamp {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), reauthoriseLimit)
@@ -96,9 +102,6 @@ func (r *Request) Send(a Answer) error {
 	if !a.Public && !r.HasToken() {
 		return ErrNoToken
 	}
-	if err := r.reauthoriseIfLate(); err != nil {
-		return err
-	}
 	pieces, size := a.Pieces, 0
 	if pieces == nil {
 		pieces = [][]byte{a.Body}
@@ -111,6 +114,9 @@ func (r *Request) Send(a Answer) error {
 			return err
 		}
 	}
+	if err := r.reauthorise(); err != nil {
+		return err
+	}
 	a.Kind.served.Inc()
 	header := r.w.Header()
 	header["Content-Type"], header["X-Content-Type-Options"] = a.Kind.contentType, noSniff
@@ -119,13 +125,13 @@ func (r *Request) Send(a Answer) error {
 		if strings.Contains(r.Header.Get("Range"), ",") {
 			r.Header.Del("Range") // Each of many ranges would cost a fetch, on a goroutine that outlives the request.
 		}
-		http.ServeContent(r.w, r.Request, "", time.Time{}, a.Content)
+		http.ServeContent(uncachedRefusals{r.w, r}, r.Request, "", time.Time{}, a.Content)
 		return nil
 	}
 	if a.Hash != nil {
 		header["Etag"], header["Accept-Ranges"] = []string{`"` + a.Hash.String() + `"`}, []string{"bytes"}
 		if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
-			http.ServeContent(r.w, r.Request, "", time.Time{}, io.NewSectionReader(joined(pieces), 0, int64(size)))
+			http.ServeContent(uncachedRefusals{r.w, r}, r.Request, "", time.Time{}, io.NewSectionReader(joined(pieces), 0, int64(size)))
 			return nil
 		}
 	}

@@ -26,6 +26,12 @@ type Subject struct {
 	Recording string
 }
 
+// A Stamp sums up what a gateway has heard of who may watch a channel, in its copy of the ledger and in the playlist.
+type Stamp struct {
+	Copy, Playlist uint64
+	Fresh          bool
+}
+
 // A Route serves the paths /ROUTE/NAME/FILE. An error that is no Refusal is shown as ErrNotCurrent.
 type Route interface {
 	// Subject runs before the viewer is authorised.
@@ -41,6 +47,8 @@ type Router struct {
 	// Authorise refuses a token that is not valid for the subject, and an empty one if the channel is private.
 	// It returns the playback ID that a valid token is for.
 	Authorise func(ctx context.Context, subject Subject, token string) (playbackID string, err error)
+	// Stamp returns one that changes whenever Authorise may have changed its mind about a channel.
+	Stamp func(channel string) Stamp
 	// Turn returns when there is CPU for an answer of this size.
 	Turn func(r *http.Request, channel string, bytes int) error
 }
@@ -89,6 +97,7 @@ func (router *Router) serve(r *Request) error {
 	if r.Subject, err = route.Subject(r.Context(), r.Name); err != nil {
 		return err
 	}
+	r.stamp = router.Stamp(r.Subject.Channel)
 	playbackID, err := router.Authorise(r.Context(), r.Subject, r.token)
 	if err != nil {
 		return err

@@ -56,6 +56,7 @@ func routerOf(route *Route) *viewers.Router {
 	return &viewers.Router{
 		Routes:    map[string]viewers.Route{"vod": route},
 		Authorise: func(context.Context, viewers.Subject, string) (string, error) { return "", nil },
+		Stamp:     func(string) viewers.Stamp { return viewers.Stamp{} },
 		Turn:      func(*http.Request, string, int) error { return nil },
 	}
 }

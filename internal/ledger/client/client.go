@@ -23,6 +23,9 @@ const LeaderHeader = "Tombola-Leader"
 // A node that knows of no other leader waits a moment for one, so that the caller need not ask again and again.
 const SilentHeader = "Tombola-Silent"
 
+// SyncLease is how long a gateway may act on an answer to Sync, counted from when it asked.
+const SyncLease = 5 * time.Second
+
 // A Client finds the leader, and retries each call until its context ends. A refusal comes
 // back at once, as a connect error. It fills in an empty request_id, and is safe for concurrent use.
 type Client struct {

@@ -56,8 +56,11 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	}
 	if s.upgraded {
 		a, before := s.accounts[c.Account], old
-		if old != nil && !isStaff(caller) && s.since(version5) {
+		switch {
+		case old != nil && (s.since(version7) || s.since(version5) && !isStaff(caller)):
 			before = &pb.Channel{Limits: a.stricter(limitsOf(old))}
+		case a.Limits != nil && s.since(version7):
+			before = &pb.Channel{Limits: a.Limits}
 		}
 		var err error
 		if c.Limits, err = a.limit(caller, before, c.Settings, c.Ladder); err != nil {
@@ -74,9 +77,12 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	}
 	if old != nil {
 		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
+		c.Recreated = s.since(version7)
 		s.replaceChannel(old, c)
 	} else {
 		c.Ends = max(c.Ends, s.firstEnds)
+		// A restore can bring back the playlist of a name that was forgotten.
+		c.Recreated = s.since(version7) && s.firstEnds > 0 && s.lineage.Present.RestoredUnixMs != 0
 		s.dateAccess(nil, c)
 		s.addChannel(c)
 		s.feed.touch(c)

@@ -63,3 +63,10 @@ func (f *feed) since(version uint64) iter.Seq[change] {
 		}
 	}
 }
+
+// SyncVersion returns the version that Sync would give.
+func (m *Machine) SyncVersion() uint64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.feed.version
+}

@@ -73,7 +73,12 @@ type Edit struct {
 func (m *Machine) EditOf(cmd *moneyv1.Command) Edit {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	switch record := m.setBy(cmd).(type) {
+	edited := m.setBy(cmd)
+	// Keys come and go without end, so a new one counts too. The built-in key is made again only after a revocation.
+	if key := cmd.GetCreateSigningKey(); key != nil && !key.BuiltIn && m.accounts[key.Account] != nil {
+		edited = m.accounts[key.Account].Account
+	}
+	switch record := edited.(type) {
 	case *pb.Account:
 		a := m.accounts[record.Name]
 		return Edit{a.scope(), a.scope(), len(a.channels), isStaff(cmd.Caller)}

@@ -38,9 +38,8 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		return errResuming
 	}
 	caller := cmd.Caller
-	// A call that was let in just before a revocation must not bring its gateway back.
-	if s.removed(caller.GetGateway()) {
-		return Refuse(Denied, "gateway %q is revoked", caller.GetGateway())
+	if err := s.permitCaller(caller); err != nil {
+		return err
 	}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:

@@ -26,14 +26,14 @@ func (s *state) permitPlayback(cmd *moneyv1.Command) error {
 }
 
 // dateAccess must come just before a changed channel goes to the feed. old is nil under a new name.
-// Any change counts once a name has been private, since a deletion and a new creation end its tokens too.
+// Any change counts once a name has been private or deleted. Until then, the playlist group has nothing to refuse or hide.
 func (s *state) dateAccess(old, changed *pb.Channel) {
-	if old.GetAccessVersion() > 0 || changed.Settings.GetPrivate() {
+	if old.GetAccessVersion() > 0 || changed.Settings.GetPrivate() || changed.Recreated || changed.Deleted && s.since(version7) {
 		changed.AccessVersion = s.feed.version + 1
 	}
 }
 
-// accessVersion is the feed's version at the last change to who may watch a channel, or 0 if it has always been public.
+// accessVersion is the feed's version at the last change to who may watch a channel, or 0 if everybody always might.
 func (s *state) accessVersion(c *pb.Channel) uint64 {
 	if c.AccessVersion == 0 {
 		return 0
@@ -41,7 +41,7 @@ func (s *state) accessVersion(c *pb.Channel) uint64 {
 	return max(c.AccessVersion, s.accounts[c.Account].RevocationVersion)
 }
 
-// EachAccess tells of every channel what Hooks.Access would, with a version of 0 for one that has always been public.
+// EachAccess tells of every channel what Hooks.Access would, with a version of 0 for one that everybody always might watch.
 func (m *Machine) EachAccess(tell func(channel *pb.Channel, version uint64)) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -48,6 +49,25 @@ func (s *state) allRevoked() []*pb.Holder {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
 	})
 }
+
+// ErrRevoked refuses a holder's call.
+func ErrRevoked(h *pb.Holder) error {
+	return Refuse(Denied, "%s %q is revoked; issue a key under a new name", h.Role, h.Name)
+}
+
+// permitCaller refuses a command that was let in just before its caller's revocation.
+func (s *state) permitCaller(caller *moneyv1.Caller) error {
+	if s.removed(caller.GetGateway()) {
+		return ErrRevoked(&pb.Holder{Role: proof.RoleGateway.String(), Name: caller.Gateway})
+	}
+	if h := caller.GetHolder(); h != nil && s.revoked[holderOf(h)] != nil {
+		return ErrRevoked(h)
+	}
+	return nil
+}
+
+// KnowsHolders reports whether every node judges a command by its Caller.Holder.
+func (m *Machine) KnowsHolders() bool { return m.ActiveVersion() >= version7 }
 
 // AllRevoked returns the holders whose keys are refused.
 func (m *Machine) AllRevoked() []*pb.Holder {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/proof"
@@ -39,4 +40,16 @@ func TestRevokedGatewayStaysGoneAndItsTicketsStand(t *testing.T) {
 	w.advance(1)
 	w.must(nil, claim(book, "w0", 0, book.Prize))
 	require.EqualValues(t, 100, w.worker("w0").Won)
+}
+
+func TestACommandThatWasLetInBeforeItsCallersRevocationIsRefusedAfterIt(t *testing.T) {
+	w := newWorld(t, shortRules())
+	thief := &moneyv1.Caller{Key: key("thief"), Admin: true, Holder: &pb.Holder{Role: "admin", Name: "stolen"}}
+	fund := func() *pb.FundAccountRequest {
+		return &pb.FundAccountRequest{RequestId: w.id(), Account: "acme", Deposit: 1}
+	}
+	w.must(admin, &pb.Holder{Role: "referee", Name: "stolen"})
+	w.must(thief, fund())
+	w.must(admin, thief.Holder)
+	w.refused(money.Denied, thief, fund())
 }

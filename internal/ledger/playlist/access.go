@@ -4,10 +4,11 @@ import (
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Access is the money group's last word on who may watch a channel. It is zero for one that has always been public.
+// Access is the money group's last word on who may watch a channel. It is zero for a name that has never been private or deleted.
 type Access struct {
 	// Version is the money group's at that word. A gateway whose copy is older must not judge a token.
 	Version uint64
@@ -15,13 +16,28 @@ type Access struct {
 	// CreationID tells the channel from earlier ones of its name. FirstOwn is the position after theirs, which this group fills in.
 	CreationID uint64
 	FirstOwn   proof.Position
+	// Recreated says that there was an earlier one, of which this group may not have been told.
+	Deleted, Recreated bool
+}
+
+// AccessOf returns the word that a channel's record gives at that version.
+func AccessOf(c *v1.Channel, version uint64) Access {
+	if version == 0 {
+		return Access{CreationID: c.CreationId}
+	}
+	return Access{Version: version, Private: c.Settings.GetPrivate(), CreationID: c.CreationId, Deleted: c.Deleted, Recreated: c.Recreated}
+}
+
+// IsOfNamesake reports whether a playlist with this access is that of another channel of the name than the one with this creation.
+func (a Access) IsOfNamesake(creationID uint64, recreated bool) bool {
+	return a.CreationID != creationID && (a.Version > 0 || recreated)
 }
 
 // setAccess notes where the channel's own video begins, if it is a new one.
 func (ch *channel) setAccess(access Access) {
 	last := ch.bar.Access
 	access.FirstOwn = last.FirstOwn
-	if last.Version > 0 && access.CreationID != last.CreationID {
+	if last.IsOfNamesake(access.CreationID, access.Recreated) {
 		access.FirstOwn = ch.next()
 	}
 	ch.bar.Access = access
@@ -31,19 +47,24 @@ func (a Access) proto() *pb.Access {
 	if a == (Access{}) {
 		return nil
 	}
-	return &pb.Access{Version: a.Version, Private: a.Private, CreationId: a.CreationID, FirstOwn: uint64(a.FirstOwn)}
+	return &pb.Access{Version: a.Version, Private: a.Private, CreationId: a.CreationID, FirstOwn: uint64(a.FirstOwn), Deleted: a.Deleted, Recreated: a.Recreated}
 }
 
 func accessOf(m *pb.Access) Access {
-	return Access{m.GetVersion(), m.GetPrivate(), m.GetCreationId(), proof.Position(m.GetFirstOwn())}
+	return Access{m.GetVersion(), m.GetPrivate(), m.GetCreationId(), proof.Position(m.GetFirstOwn()), m.GetDeleted(), m.GetRecreated()}
 }
 
 // Public returns the view for a viewer without a token.
 func (v *View) Public() *View { return v.after(func(e Entry) bool { return e.Private }) }
 
-// Own returns the view for a viewer with a token, which does not open the private video of an earlier channel of this name.
+// Own returns the view without the video of an earlier channel of this name.
 func (v *View) Own() *View {
-	return v.after(func(e Entry) bool { return e.Private && e.Position < v.Access.FirstOwn })
+	return v.after(func(e Entry) bool { return e.Position < v.Access.FirstOwn })
+}
+
+// IsInherited reports whether only deleted channels of this name have broadcast.
+func (v *View) IsInherited() bool {
+	return v.Access.FirstOwn > 0 && (v.Next() < v.Access.FirstOwn || v.Next() == v.Access.FirstOwn && v.Ended)
 }
 
 // after returns the view without its last hidden entry and all before that, and without the parts of an entry that will be hidden.

@@ -27,11 +27,23 @@ func (m *Machine) Barred(channel string, bar Bar) bool {
 }
 
 func (m *Machine) bar(ch *channel, bar Bar) Result {
+	if m.version >= version7 {
+		// A deletion and the next creation can come as one bar. The end frees a position, so it goes first.
+		m.order(ch, bar)
+	} else {
+		bar.Access.Deleted, bar.Access.Recreated = false, false
+	}
 	if bar.Access.Version > ch.bar.Access.Version && m.version >= version6 {
 		ch.setAccess(bar.Access)
 	}
+	m.order(ch, bar)
+	return Result{}
+}
+
+// order ends or suspends a channel's broadcast, unless the bar is an old one.
+func (m *Machine) order(ch *channel, bar Bar) {
 	if !bar.follows(ch.bar) {
-		return Result{}
+		return
 	}
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended || bar.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
@@ -48,5 +60,4 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 		}
 	}
 	ch.bar.Ends, ch.bar.Suspended = bar.Ends, bar.Suspended
-	return Result{}
 }

@@ -43,6 +43,8 @@ type Feed struct {
 	Heard Time
 	// HasWithdrawals says that Change has some.
 	HasWithdrawals bool
+	// Access says which channel of the name this is about. Nothing of an earlier one is fed.
+	Access Access
 }
 
 // Feed is for a follower that has every position before next.
@@ -51,11 +53,11 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	if !ch.hasBroadcast() && m.withWrongOutputs[channel] == nil {
 		return Feed{Now: m.now}
 	}
-	shown := ch.shown
+	shown, access := ch.shown, ch.bar.Access
 	shown.withdrawals = nil
-	change := shown.encode(Cursor{Position: next}, nil)
+	change := shown.encode(Cursor{Position: max(next, access.FirstOwn)}, nil)
 	if len(ch.wrongOutputs) > 0 {
 		change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto)})
 	}
-	return Feed{m.now, change, ch.lifetime, ch.broadcast.Next, ch.heard, len(ch.wrongOutputs) > 0}
+	return Feed{m.now, change, ch.lifetime, max(ch.broadcast.Next, access.FirstOwn), ch.heard, len(ch.wrongOutputs) > 0, access}
 }

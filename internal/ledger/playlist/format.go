@@ -17,6 +17,7 @@ import (
 const (
 	version5 = 5
 	version6 = 6
+	version7 = 7
 )
 
 // The first byte of an entry or a snapshot. A lower one is the version of an old encoding.

@@ -11,8 +11,6 @@ import (
 // rememberedSessions is how many connections back a recording of one is refused.
 const rememberedSessions = 1024
 
-const version7 = 7
-
 type session uint64
 
 func (m *Machine) handshake(name string, cmd *pb.Handshake) Refusal {

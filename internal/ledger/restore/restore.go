@@ -247,7 +247,7 @@ func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
 	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
 	l.money.EachAccess(func(c *pb.Channel, version uint64) {
-		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playlist.Access{Version: version, Private: c.Settings.GetPrivate(), CreationID: c.CreationId})
+		l.playlists.MachineOf(c.Name).ResetAccess(c.Name, playlist.AccessOf(c, version))
 	})
 	o.Backup, err = l.backup()
 	return err

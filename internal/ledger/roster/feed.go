@@ -60,7 +60,10 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		}
 		listed := playlists.Feed(channel.Name, next)
 		one := &pb.ChannelFeed{Channel: channel.Proto(), Clock: uint64(listed.Now), Duty: r.duty(recorder, channel.Name, feed.Recorders)}
-		if record := money.RecordedChannel(channel.Name); channelOf(record) == channel && one.Duty != pb.ChannelFeed_DUTY_NONE {
+		record := money.RecordedChannel(channel.Name)
+		// The two groups hear of a name's next channel at different times.
+		isCurrent := channelOf(record) == channel && !listed.Access.IsOfNamesake(channel.CreationID, record.GetRecreated())
+		if isCurrent && one.Duty != pb.ChannelFeed_DUTY_NONE {
 			addListings(one, listed, record.Settings.GetRecording(), date)
 		}
 		one.OthersStored, one.OthersHeld = r.othersProgress(caller, channel)

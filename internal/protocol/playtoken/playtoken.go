@@ -2,8 +2,12 @@
 package playtoken
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -18,6 +22,8 @@ type Grant struct {
 	PlaybackID string
 	// Recording, if set, narrows it from all of the channel's video to one recording.
 	Recording string
+	// Admin, if set, names the admin that had it made. It ends when that one's key is revoked.
+	Admin string
 }
 
 // Covers reports whether the grant opens what a request wants.
@@ -25,10 +31,8 @@ func (g Grant) Covers(wanted Grant) bool {
 	return g.PlaybackID == wanted.PlaybackID && (g.Recording == "" || g.Recording == wanted.Recording)
 }
 
-type claims struct {
-	jwt.RegisteredClaims
-	Recording RecordingClaim `json:"recording,omitempty"`
-}
+// adminClaim is named so that no backend's own claim is taken for it.
+const adminClaim = "tombola_admin"
 
 // A RecordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
 type RecordingClaim string
@@ -43,33 +47,39 @@ func (c *RecordingClaim) UnmarshalJSON(text []byte) error {
 
 // Sign returns a token. The key is the text of the secret itself.
 func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) {
-	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{
-		jwt.RegisteredClaims{Subject: grant.PlaybackID, ExpiresAt: jwt.NewNumericDate(expires)}, RecordingClaim(grant.Recording),
-	})
+	claims := jwt.MapClaims{"sub": grant.PlaybackID, "exp": expires.Unix(), "recording": grant.Recording, adminClaim: grant.Admin}
+	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == "" })
+	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 	token.Header["kid"] = keyID
 	return token.SignedString([]byte(secret))
 }
 
 // These are all of Verify's errors. Viewers see them, and none quotes the token.
 var (
-	ErrMalformed   = errors.New("the playback token is not a JWT of at most 2,048 bytes, with text for kid and sub, and a number for exp")
+	ErrMalformed   = errors.New("the playback token is not a JWT of at most 2,048 bytes, with text for kid and sub, and numbers for exp and any nbf")
 	ErrUnknownKey  = errors.New("the playback token's kid is revoked, or is not a signing key of this channel's account")
 	ErrForged      = errors.New("the playback token is not signed by HS256 with its key's secret")
 	ErrExpired     = errors.New("the playback token has expired")
 	ErrEndless     = errors.New("the playback token's exp is over ten years away; give it in seconds since 1970, not in ms")
 	ErrNoRecording = errors.New("the playback token's recording is not an ID; leave it out to open the whole channel")
 	ErrEarly       = errors.New("the playback token is not valid yet")
+	ErrAudience    = errors.New(`the playback token's aud does not name "` + audience + `"; name that, or leave aud out`)
+	ErrCritical    = errors.New("the playback token's header has crit, and no extension is understood here; leave it out")
 )
 
-var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithExpirationRequired(), jwt.WithStrictDecoding())
+// audience is what a token with an aud must name.
+const audience = "tombola"
+
+// The library's own checks of claims overflow on a large number.
+var parser = jwt.NewParser(jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Name}), jwt.WithoutClaimsValidation(), jwt.WithStrictDecoding())
 
 // Verify returns what a token opens now. secretOf returns nothing for a key that may not sign it.
 func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 	if len(token) > MaxBytes {
 		return Grant{}, ErrMalformed
 	}
-	var c claims
-	_, err := parser.ParseWithClaims(token, &c, func(t *jwt.Token) (any, error) {
+	claims := jwt.MapClaims{} // A struct would match names in any letter case.
+	parsed, err := parser.ParseWithClaims(token, claims, func(t *jwt.Token) (any, error) {
 		keyID, ok := t.Header["kid"].(string)
 		if !ok {
 			return nil, ErrMalformed
@@ -80,20 +90,73 @@ func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 		return nil, ErrUnknownKey
 	})
 	switch {
-	case err == nil && c.ExpiresAt.After(time.Now().AddDate(10, 0, 0)):
-		return Grant{}, ErrEndless
-	case err == nil:
-		return Grant{c.Subject, string(c.Recording)}, nil
-	case errors.Is(err, ErrNoRecording):
-		return Grant{}, ErrNoRecording
 	case errors.Is(err, ErrUnknownKey):
 		return Grant{}, ErrUnknownKey
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
 		return Grant{}, ErrForged
-	case errors.Is(err, jwt.ErrTokenExpired):
-		return Grant{}, ErrExpired
-	case errors.Is(err, jwt.ErrTokenNotValidYet):
-		return Grant{}, ErrEarly
+	case err != nil:
+		return Grant{}, ErrMalformed
 	}
-	return Grant{}, ErrMalformed
+	if _, critical := parsed.Header["crit"]; critical {
+		return Grant{}, ErrCritical
+	}
+	if err := cmp.Or(checkTimes(claims), checkAudience(claims)); err != nil {
+		return Grant{}, err
+	}
+	return grantOf(claims)
+}
+
+// HasExpired is for a token that Verify has accepted earlier.
+func HasExpired(token string) bool {
+	claims := jwt.MapClaims{}
+	_, _, err := parser.ParseUnverified(token, claims)
+	return err == nil && errors.Is(checkTimes(claims), ErrExpired)
+}
+
+func checkTimes(claims jwt.MapClaims) error {
+	const tenYears = 10 * 365.25 * 24 * 60 * 60
+	now := float64(time.Now().UnixMilli()) / 1000
+	expires, hasExpiry := seconds(claims["exp"])
+	begins, hasBeginning := seconds(claims["nbf"])
+	switch {
+	case !hasExpiry, !hasBeginning && claims["nbf"] != nil:
+		return ErrMalformed
+	case expires <= now:
+		return ErrExpired
+	case expires > now+tenYears:
+		return ErrEndless
+	case math.Floor(begins) > now:
+		return ErrEarly
+	}
+	return nil
+}
+
+// seconds reads a date, which some backends write in quotes.
+func seconds(claim any) (value float64, ok bool) {
+	if text, quoted := claim.(string); quoted && json.Unmarshal([]byte(text), &claim) != nil {
+		return 0, false
+	}
+	value, ok = claim.(float64)
+	return value, ok
+}
+
+func checkAudience(claims jwt.MapClaims) error {
+	if named, _ := claims.GetAudience(); claims["aud"] != nil && !slices.Contains(named, audience) {
+		return ErrAudience
+	}
+	return nil
+}
+
+func grantOf(claims jwt.MapClaims) (grant Grant, _ error) {
+	grant.Admin, _ = claims[adminClaim].(string)
+	grant.Recording, _ = claims["recording"].(string)
+	// A backend's unset variable must not open the whole channel.
+	if _, narrowed := claims["recording"]; narrowed && grant.Recording == "" {
+		return Grant{}, ErrNoRecording
+	}
+	var named bool
+	if grant.PlaybackID, named = claims["sub"].(string); !named {
+		return Grant{}, ErrMalformed
+	}
+	return grant, nil
 }

@@ -1,11 +1,14 @@
 package playtoken
 
 import (
+	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -48,11 +51,40 @@ func TestEachFaultOfATokenIsNamed(t *testing.T) {
 	}
 }
 
+func TestClaimsAreReadAsTheStandardSays(t *testing.T) {
+	soon := time.Now().Add(time.Minute).Unix()
+	for name, c := range map[string]struct {
+		header, claims map[string]any
+		want           error
+	}{
+		"a numeric jti":     {nil, jwt.MapClaims{"jti": 7, "iss": 8}, nil},
+		"a quoted exp":      {nil, jwt.MapClaims{"exp": fmt.Sprint(soon)}, nil},
+		"our aud":           {nil, jwt.MapClaims{"aud": []string{"chat", "tombola"}}, nil},
+		"another's aud":     {nil, jwt.MapClaims{"aud": "chat"}, ErrAudience},
+		"crit":              {map[string]any{"crit": []string{"b64"}}, nil, ErrCritical},
+		"a huge nbf":        {nil, jwt.MapClaims{"nbf": 1e19}, ErrEarly},
+		"a huge exp":        {nil, jwt.MapClaims{"exp": 1e19}, ErrEndless},
+		"EXP for exp":       {nil, jwt.MapClaims{"exp": nil, "EXP": soon}, ErrMalformed},
+		"NBF and Recording": {nil, jwt.MapClaims{"NBF": soon, "Recording": 1}, nil},
+	} {
+		claims := jwt.MapClaims{"sub": "news.1", "exp": soon}
+		maps.Copy(claims, c.claims)
+		maps.DeleteFunc(claims, func(_ string, value any) bool { return value == nil })
+		token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
+		token.Header["kid"] = "site"
+		maps.Copy(token.Header, c.header)
+		text, err := token.SignedString([]byte("secret"))
+		require.NoError(t, err)
+		_, err = Verify(text, secretOf)
+		assert.Equal(t, c.want, err, name)
+	}
+}
+
 func TestARecordingsTokenOpensNothingElse(t *testing.T) {
-	channel, recording := Grant{PlaybackID: "news.1"}, Grant{"news.1", "news.a"}
+	channel, recording := Grant{PlaybackID: "news.1"}, Grant{PlaybackID: "news.1", Recording: "news.a"}
 	require.True(t, channel.Covers(recording))
 	require.True(t, recording.Covers(recording))
-	for _, other := range []Grant{channel, {"news.1", "news.b"}, {"news.2", "news.a"}} {
+	for _, other := range []Grant{channel, {PlaybackID: "news.1", Recording: "news.b"}, {PlaybackID: "news.2", Recording: "news.a"}} {
 		require.False(t, recording.Covers(other), other)
 	}
 }
