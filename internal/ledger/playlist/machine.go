@@ -19,6 +19,8 @@ type Machine struct {
 	outbox     outbox
 	// date is that of the last batch, in Unix ms.
 	date uint64
+	// restored is the last restore that the group has leapt past.
+	restored Restored
 	// withWrongOutputs has the channels that have some.
 	withWrongOutputs map[string]*channel
 }
@@ -36,6 +38,8 @@ type Outcome struct {
 	Results []Result
 	// Changed names each channel whose View changed, perhaps more than once.
 	Changed []string
+	// Started names the channels that began a broadcast.
+	Started []string
 	// Told has the starts and ends that the webhook's service has now taken.
 	Told []Told
 }
@@ -67,7 +71,9 @@ func (m *Machine) Apply(b *pb.Batch) Outcome {
 		m.upgradeTo6()
 	}
 	m.version = max(m.version, b.Version)
+	leapt := m.takeUp(restoredOf(b.Restored))
 	out := m.tick(b)
+	out.Changed = append(out.Changed, leapt...)
 	if out.Void {
 		return out
 	}
@@ -139,7 +145,10 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 			return Result{Refusal: refusal}
 		}
 		ch.followAnnouncement()
-		r = m.runOn(ch, cmd, hour, out)
+		last := ch.broadcast.Number
+		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
+			out.Started = append(out.Started, ch.name)
+		}
 		m.settle(ch, out)
 	}
 	return r
@@ -156,6 +165,7 @@ func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
 	case ch == nil:
 		ch = &channel{name: name, lifetime: firstLifetime}
 		ch.shown.revision, m.channels[name] = firstRevision, ch
+		ch.shown.first, ch.shown.discontinuities = m.restored.floor(), uint64(m.restored.floor())
 	}
 	return ch, 0
 }
@@ -164,6 +174,9 @@ func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
 func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome) Result {
 	from := originOf(cmd)
 	if about := SegmentOf(cmd); about != nil {
+		if m.mustStartAgain(ch) {
+			return Result{Refusal: ErrTooFarAhead}
+		}
 		seg := segmentOf(from, about)
 		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
 		if seg.Part != nil {

@@ -47,6 +47,7 @@ func (ch *channel) detach() {
 func (m *Machine) header() []byte {
 	return appendMessage([]byte{protobufSnapshot}, &pb.Snapshot{
 		Version: m.version, Now: uint64(m.now), Epoch: m.epoch, EpochBegan: uint64(m.epochBegan), UnixMs: m.date, Outbox: m.outbox.proto(),
+		Restored: m.restored.Proto(),
 	})
 }
 
@@ -88,7 +89,7 @@ func (m *Machine) restore(snapshot []byte) error {
 		return errors.New("it has no version")
 	}
 	m.version, m.now, m.epoch, m.epochBegan, m.date = s.Version, Time(s.Now), s.Epoch, Time(s.EpochBegan), s.UnixMs
-	m.outbox = outboxOf(s.Outbox)
+	m.outbox, m.restored = outboxOf(s.Outbox), restoredOf(s.Restored)
 	for _, stored := range s.Channels {
 		ch, err := channelOf(stored)
 		if err != nil {

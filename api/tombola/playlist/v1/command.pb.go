@@ -42,8 +42,10 @@ type Batch struct {
 	// Labels the usage, in hours since 1970.
 	Hour uint32 `protobuf:"varint,6,opt,name=hour" json:"hour,omitempty"`
 	// Labels notices.
-	UnixMs        uint64     `protobuf:"varint,7,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
-	Commands      []*Command `protobuf:"bytes,8,rep,name=commands" json:"commands,omitempty"`
+	UnixMs   uint64     `protobuf:"varint,7,opt,name=unix_ms,json=unixMs" json:"unix_ms,omitempty"`
+	Commands []*Command `protobuf:"bytes,8,rep,name=commands" json:"commands,omitempty"`
+	// Since version 7. Every batch has it from a restore until one has been applied. It counts even if the batch is void.
+	Restored      *Restored `protobuf:"bytes,9,opt,name=restored" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,10 +136,17 @@ func (x *Batch) GetCommands() []*Command {
 	return nil
 }
 
+func (x *Batch) GetRestored() *Restored {
+	if x != nil {
+		return x.Restored
+	}
+	return nil
+}
+
 // A Command is one request to a group.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for Collect, Announce and Restored.
+	// Empty for Collect and Announce.
 	Channel string `protobuf:"bytes,1,opt,name=channel" json:"channel,omitempty"`
 	// The gateway's clock, as in a Reading, and its reading at the moment that the operation names.
 	Clock   uint64 `protobuf:"fixed64,2,opt,name=clock" json:"clock,omitempty"`
@@ -169,7 +178,6 @@ type Command struct {
 	//	*Command_AddPart
 	//	*Command_Withdraw
 	//	*Command_ConfirmWithdrawal
-	//	*Command_Restored
 	//	*Command_Handshake
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
@@ -428,15 +436,6 @@ func (x *Command) GetConfirmWithdrawal() *Withdrawal {
 	return nil
 }
 
-func (x *Command) GetRestored() *Restored {
-	if x != nil {
-		if x, ok := x.Op.(*Command_Restored); ok {
-			return x.Restored
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetHandshake() *Handshake {
 	if x != nil {
 		if x, ok := x.Op.(*Command_Handshake); ok {
@@ -531,11 +530,6 @@ type Command_ConfirmWithdrawal struct {
 	ConfirmWithdrawal *Withdrawal `protobuf:"bytes,29,opt,name=confirm_withdrawal,json=confirmWithdrawal,oneof"`
 }
 
-type Command_Restored struct {
-	// Since version 7.
-	Restored *Restored `protobuf:"bytes,40,opt,name=restored,oneof"`
-}
-
 type Command_Handshake struct {
 	Handshake *Handshake `protobuf:"bytes,50,opt,name=handshake,oneof"`
 }
@@ -580,11 +574,9 @@ func (*Command_Withdraw) isCommand_Op() {}
 
 func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 
-func (*Command_Restored) isCommand_Op() {}
-
 func (*Command_Handshake) isCommand_Op() {}
 
-// Restored has every channel leap past the positions that the lost ledger can have used. Only a ledger node gives it.
+// Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The dates of the restore and of the network's founding, in Unix ms.
@@ -2240,7 +2232,7 @@ var File_tombola_playlist_v1_command_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\x8a\x02\n" +
+	"!tombola/playlist/v1/command.proto\x12\x13tombola.playlist.v1\x1a\x1ftombola/playlist/v1/parts.proto\x1a\"tombola/playlist/v1/playlist.proto\x1a!tombola/playlist/v1/uploads.proto\"\xc5\x02\n" +
 	"\x05Batch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x16\n" +
@@ -2249,7 +2241,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\aelapsed\x18\x05 \x01(\x04R\aelapsed\x12\x12\n" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
-	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\"\xe0\n" +
+	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa3\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
@@ -2277,8 +2270,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\fupload_claim\x18\x1a \x01(\v2 .tombola.playlist.v1.UploadClaimH\x00R\vuploadClaim\x129\n" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
-	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12;\n" +
-	"\brestored\x18( \x01(\v2\x1d.tombola.playlist.v1.RestoredH\x00R\brestored\x12>\n" +
+	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12>\n" +
 	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshakeB\x04\n" +
 	"\x02op\":\n" +
 	"\bRestored\x12\x14\n" +
@@ -2463,27 +2455,27 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	27, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
-	4,  // 2: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
-	5,  // 3: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
-	6,  // 4: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
-	9,  // 5: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
-	10, // 6: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	11, // 7: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	12, // 8: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	16, // 9: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	17, // 10: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	18, // 11: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	19, // 12: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	20, // 13: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	21, // 14: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	22, // 15: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	23, // 16: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	24, // 17: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	28, // 18: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
-	7,  // 19: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
-	8,  // 20: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	29, // 21: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	2,  // 22: tombola.playlist.v1.Command.restored:type_name -> tombola.playlist.v1.Restored
+	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
+	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
+	5,  // 4: tombola.playlist.v1.Command.open:type_name -> tombola.playlist.v1.Open
+	6,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
+	9,  // 6: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
+	10, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
+	11, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	12, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	16, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	17, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	18, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	19, // 13: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	20, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	21, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	22, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	23, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	24, // 18: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	28, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	7,  // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
+	8,  // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
+	29, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
 	13, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
 	30, // 24: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
 	3,  // 25: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
@@ -2542,7 +2534,6 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_AddPart)(nil),
 		(*Command_Withdraw)(nil),
 		(*Command_ConfirmWithdrawal)(nil),
-		(*Command_Restored)(nil),
 		(*Command_Handshake)(nil),
 	}
 	type x struct{}

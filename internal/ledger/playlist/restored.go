@@ -1,0 +1,110 @@
+package playlist
+
+import (
+	"maps"
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A restore takes a group back to a backup, but viewers and caches have seen what came after. So every channel leaps past all
+// positions that it can have used. Those follow from the network's age, so that no file need tell of them, and a later restore
+// of the same backup leaps further. See journal/decisions/ledger/positions-after-a-restore.md.
+//
+// The methods whose names end in Offline are no commands, so they are only for a machine that no node is running.
+
+// positionMs is less than any channel takes for a position, on average. It is a twentieth of a segment.
+const positionMs = 100
+
+// Restored has the dates of a restore and of its network's founding, in Unix ms. It is zero for no restore.
+type Restored struct{ Epoch, Founded uint64 }
+
+func restoredOf(m *pb.Restored) Restored { return Restored{m.GetEpoch(), m.GetFounded()} }
+
+// Proto returns nil for no restore.
+func (r Restored) Proto() *pb.Restored {
+	if r.Epoch == 0 {
+		return nil
+	}
+	return &pb.Restored{Epoch: r.Epoch, Founded: r.Founded}
+}
+
+// usedSince bounds the positions that a channel has used from a date until the restore.
+func (r Restored) usedSince(unixMs uint64) proof.Position {
+	return proof.Position((r.Epoch - min(r.Epoch, unixMs)) / positionMs)
+}
+
+// floor is where a channel begins that the group has never heard of.
+func (r Restored) floor() proof.Position { return r.usedSince(r.Founded) }
+
+// RestoreEpoch is that of the last restore which the group has leapt past.
+func (m *Machine) RestoreEpoch() uint64 { return m.restored.Epoch }
+
+// takeUp has all channels leap, unless they have. It returns their names.
+// It comes before the clock moves, which would make gaps of what the backup has as pending, and the lost ledger listed.
+func (m *Machine) takeUp(r Restored) []string {
+	if r.Epoch <= m.restored.Epoch {
+		return nil
+	}
+	names := slices.Sorted(maps.Keys(m.channels))
+	for _, name := range names {
+		m.leapPast(m.channels[name], r)
+	}
+	m.restored = r
+	return names
+}
+
+// UpgradeOffline comes before all other changes that a restore makes, since an older snapshot has no room for them.
+func (m *Machine) UpgradeOffline() {
+	if m.version < version6 {
+		m.upgradeTo6()
+	}
+}
+
+// ReopenOffline is for a channel that has gone on air since the backup. Its players would stop at an end, or at a playlist that is not there.
+func (m *Machine) ReopenOffline(name string, ladder []proof.Profile) {
+	ch, refusal := m.channel(name, true)
+	if refusal != 0 {
+		return
+	}
+	ch.broadcast.Number, ch.ladder, ch.phase, ch.heard = max(ch.broadcast.Number, 1), ladder, onAir, m.now
+	m.loseBroadcast(ch)
+	m.settle(ch, &Outcome{})
+}
+
+// LeapOffline is for a restore whose version has no Restored in its log. Its rules can only fence the channel's sender.
+func (m *Machine) LeapOffline(name string, r Restored) {
+	ch, refusal := m.channel(name, true)
+	if refusal != 0 {
+		return
+	}
+	if m.leapPast(ch, r); ch.hasBroadcast() {
+		ch.broadcast.Number, ch.nonces = max(ch.broadcast.Number+1, r.Epoch), nil
+	}
+}
+
+func (m *Machine) leapPast(ch *channel, r Restored) {
+	// The second is higher for a channel that had run ahead of the floor.
+	to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))
+	m.loseBroadcast(ch)
+	ch.shown.leap(to)
+	ch.shown.discontinuities, ch.broadcast.Next = uint64(to), to // No position has more than one.
+	m.timerHeap.schedule(ch, m.version)
+}
+
+// loseBroadcast drops all that a broadcast had under way. Its playlist stays open, so that players wait for the sender's next.
+func (m *Machine) loseBroadcast(ch *channel) {
+	if ch.announced == announcedOnAir {
+		m.announce(ch, ch.broadcast.Number, Lost)
+	}
+	ch.announced, ch.pending, ch.debuts, ch.unseen = announcedOver, nil, nil, unseenUsage{}
+	offAir := Time(0).Add(OffAir)
+	m.now = max(m.now, offAir) // A new group's clock may not reach back so far.
+	if ch.heard = min(ch.heard, m.now-offAir); ch.phase != ended {
+		ch.uploadLog = uploadLog{epoch: ch.uploadLog.epoch}
+	}
+}
+
+// mustStartAgain reports whether a channel has had no broadcast since its leap. Its sender was not replaced, and so is not fenced.
+func (m *Machine) mustStartAgain(ch *channel) bool { return ch.broadcast.Number < m.restored.Epoch }
