@@ -2,14 +2,42 @@ package lab_test
 
 import (
 	"flag"
+	"os/exec"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/nextversion"
 )
 
 var upgrade = flag.String("upgrade", "upgrade-kills", "the scenario to run with a made-up next release")
 
+const lastRelease = "f416694f"
+
 func TestAnUpgradeOnAirLosesNothingThoughNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	run(t, *upgrade, "--strict", "--next", nextversion.Build(t, "tombola", "tombola-lab"))
+}
+
+// The last release's own lab founds the network, sends the load and judges the record. This build is its next release.
+func TestTheLastReleaseUpgradesOnAirAndGoesBack(t *testing.T) {
+	t.Parallel()
+	lab := filepath.Join(buildLastRelease(t), "tombola-lab")
+	output, err := exec.CommandContext(t.Context(), lab, "run", "../../scenarios/upgrade-platform.yaml", "--strict", "--next", bin).CombinedOutput()
+	t.Logf("%s", output)
+	require.NoError(t, err)
+}
+
+// buildLastRelease returns the folder of its programs.
+func buildLastRelease(t *testing.T) string {
+	t.Helper()
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", lastRelease).Run() != nil {
+		t.Skipf("it needs a clone that has commit %s", lastRelease)
+	}
+	dir := t.TempDir()
+	const script = `git -C ../.. archive "$1" | tar -x -C "$2" && cd "$2" && nice -n 19 go build -trimpath -o bin/ ./cmd/...`
+	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", lastRelease, dir).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return filepath.Join(dir, "bin")
 }
