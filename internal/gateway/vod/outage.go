@@ -18,6 +18,9 @@ import (
 // probeEvery is the least time between two probes of one recording.
 const probeEvery = 250 * time.Millisecond
 
+// errCutOff ends a hold, since the recorder is up, and another gateway may reach it.
+var errCutOff = errors.New("this gateway cannot reach the recording's recorder")
+
 // A HoldPolicy says which requests may wait out an outage. The zero value holds none.
 type HoldPolicy struct {
 	MaxHeld int
@@ -58,7 +61,7 @@ func (route *Route) awaitRecording(r *viewers.Request) bool {
 		select {
 		case probe := <-route.probes.DoChan(subject.Recording, func() (any, error) { return nil, route.probe(subject) }):
 			if !isOutage(probe.Err) {
-				return true
+				return !errors.Is(probe.Err, errCutOff)
 			}
 		case <-r.Context().Done():
 			return false
@@ -77,5 +80,8 @@ func (route *Route) probe(subject viewers.Subject) error {
 	}
 	request := library.FileRequest{Recording: library.Recording{Channel: channel, ID: subject.Recording}, Name: library.ManifestFile}
 	_, err = route.library.File(ctx, request, library.AnySize)
+	if isOutage(err) && route.library.CutOff(context.Background(), subject.Channel) {
+		return errCutOff
+	}
 	return err
 }

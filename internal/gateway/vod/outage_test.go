@@ -24,12 +24,12 @@ const missingSegment = "720p/999.ts"
 // An outage is a gateway whose recorders are silent until it is over. They never have missingSegment.
 type outage struct {
 	Library
-	t            *testing.T
-	id           string
-	registry     fakeRegistry
-	router       *viewers.Router
-	over, cutOff atomic.Bool
-	calls        atomic.Int64
+	t                             *testing.T
+	id                            string
+	registry                      fakeRegistry
+	router                        *viewers.Router
+	over, cutOff, cutOffFromOwner atomic.Bool
+	calls                         atomic.Int64
 }
 
 func startOutage(t *testing.T, maxHeld int) *outage {
@@ -49,6 +49,8 @@ func (o *outage) File(ctx context.Context, r library.FileRequest, _ func(int) er
 	}
 	return library.File{Body: []byte(r.Name)}, nil
 }
+
+func (o *outage) CutOff(context.Context, string) bool { return o.cutOffFromOwner.Load() }
 
 // ask returns where the answer's status will be. That is 0 while the request is held.
 func (o *outage) ask(file string, prefer ...string) *atomic.Int64 {
@@ -113,5 +115,15 @@ func TestATakedownReachesAHeldRequest(t *testing.T) {
 		o.over.Store(true)
 		time.Sleep(time.Second)
 		require.EqualValues(t, 404, playlist.Load())
+	})
+}
+
+func TestAGatewayThatAloneCannotReachTheRecorderLetsItsViewersGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := startOutage(t, 10)
+		o.cutOffFromOwner.Store(true)
+		playlist := o.ask("720p.m3u8")
+		time.Sleep(2*answerLimit + time.Second)
+		require.EqualValues(t, 503, playlist.Load())
 	})
 }

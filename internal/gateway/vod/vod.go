@@ -53,6 +53,7 @@ var acceptsGzip = regexp.MustCompile(`(?i)(^|,)\s*gzip\s*(,|$|;\s*q=(1|0\.\d*[1-
 type Library interface {
 	File(ctx context.Context, r library.FileRequest, admit func(bytes int) error) (library.File, error)
 	Current(ctx context.Context, channel recording.Channel) (library.Summary, error)
+	CutOff(ctx context.Context, channel string) bool
 }
 
 // A Route implements viewers.Route.

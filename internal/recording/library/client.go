@@ -31,6 +31,7 @@ var ErrUnavailable = errors.New("no recorder answered")
 // A Client calls the recorders' libraries. It is safe for concurrent use.
 type Client struct {
 	Transport *http.Transport
+	Ledger    RecorderLister
 	// Addresses returns those of the recorders, with a channel's owner first.
 	Addresses func(ctx context.Context, channel string) ([]string, error)
 }

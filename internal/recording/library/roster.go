@@ -34,7 +34,7 @@ type RecorderLister interface {
 
 // NewClient returns a client that calls as a gateway or an admin.
 func NewClient(network proof.Key, id *identity.Identity, ledger RecorderLister) *Client {
-	return &Client{Addresses: (&roster{ledger: ledger}).addresses, Transport: NewTransport(network, id)}
+	return &Client{Ledger: ledger, Addresses: (&roster{ledger: ledger}).addresses, Transport: NewTransport(network, id)}
 }
 
 // NewTransport returns one that reaches recorders' link ports.

@@ -30,4 +30,4 @@ On a simulated clock, 300 requests that are held for a minute make under 12 call
 
 ## What it costs
 
-A gateway that alone cannot reach the owner holds a viewer whom another gateway could serve. A cache moves on after 7 s, but a stock player that is pointed at that gateway waits.
+A gateway that alone could not reach the owner held a viewer whom another could serve, [until it learnt to tell](../../bugs/recording/viewer-held-without-end.md).
