@@ -99,7 +99,7 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		listing.Renditions[i] = r.Rendition
 	}
 	committed, made := t.claim.Committed(), t.partsOfListing(renditions)
-	p.disputeEarlierParts(t, committed, made, t.input.Data)
+	p.disputeEarlierParts(t, committed, t.cutEarlierParts(committed, renditions), t.input.Data)
 	lastParts := p.sealLastParts(t, committed.Parts, made)
 	blobs := append(t.blobs(renditions, made), segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for again := true; again; again = pace.Sleep(ctx, retryEvery) {

@@ -41,11 +41,9 @@ func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shap
 }
 
 // renditionOf lists a worker's output under a name, which need not be its job's.
-func renditionOf(name string, out *scheduler.Output, mayBeWithdrawn bool) rendition {
+func renditionOf(name string, out *scheduler.Output) rendition {
 	r := newRendition(name, out.Receipt.Output, out.Data, out.Shape)
-	if mayBeWithdrawn {
-		r.ResultID = playlist.ResultIDOf(&out.Receipt)
-	}
+	r.ResultID = playlist.ResultIDOf(&out.Receipt)
 	if r.engine = out.Receipt.Job.Engine; name == out.Receipt.Job.Profile.Name {
 		r.receipt, r.price = &out.Receipt, out.Price
 	} else {
@@ -64,13 +62,12 @@ func audioRendition(source *validate.Expectation, data []byte) rendition {
 // renditions returns all that can be listed of a segment that the scheduler is done with, in the order of its channel's.
 func (p *Pipeline) renditions(t *transcoding) []rendition {
 	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.Expect
-	mayBeWithdrawn := t.InParts || p.LowLatency(t.Header.Channel)
 	for _, rung := range t.channel.Renditions {
 		switch {
 		case rung.Transcoded():
 			job := t.madeAs(rung)
 			if i := slices.IndexFunc(t.Outputs, func(o scheduler.Output) bool { return o.Receipt.Job.Profile == job }); i >= 0 {
-				all = append(all, renditionOf(rung.Name, &t.Outputs[i], mayBeWithdrawn))
+				all = append(all, renditionOf(rung.Name, &t.Outputs[i]))
 			}
 		case rung.Name == proof.SourceRendition:
 			shape, obstacle := source.Passthrough()
@@ -83,7 +80,7 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 				slog.Warn("the top rendition is listed in place of the source", "channel", t.Header.Channel, "cause", obstacle)
 			}
 			if len(t.Outputs) > 0 {
-				all = append(all, renditionOf(rung.Name, &t.Outputs[0], mayBeWithdrawn))
+				all = append(all, renditionOf(rung.Name, &t.Outputs[0]))
 			}
 		case source.Info.Audio.Codec != 0:
 			all = append(all, audioRendition(source, source.Audio()))

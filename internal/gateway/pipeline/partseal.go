@@ -35,7 +35,7 @@ func (t *transcoding) makePart(part *scheduler.Part, outputs []*scheduler.Output
 		}
 		for _, out := range outputs {
 			if rung.Transcoded() && out.Receipt.Job.Profile == t.madeAs(rung) {
-				made = append(made, renditionOf(rung.Name, out, true))
+				made = append(made, renditionOf(rung.Name, out))
 			}
 		}
 	}

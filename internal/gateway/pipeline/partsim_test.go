@@ -270,7 +270,7 @@ func (s *partSim) decide(pass *simPass) (over bool) {
 			whole.Parts = s.transcode(pass, simLadder[job])
 		}
 		whole.Receipt = proof.Receipt{Job: proof.Job{Profile: simLadder[job]}, Output: proof.Sum(whole.Data)}
-		r := renditionOf(simLadder[job].Name, &whole, true)
+		r := renditionOf(simLadder[job].Name, &whole)
 		pass.Outputs, renditions, listing.Renditions = append(pass.Outputs, whole), append(renditions, r), append(listing.Renditions, r.Rendition)
 	}
 	made := pass.partsOfListing(renditions)

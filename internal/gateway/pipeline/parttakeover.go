@@ -62,7 +62,7 @@ type mismatch struct {
 func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madePart, source []byte) (all []mismatch) {
 	for i := range min(len(committed.Parts), len(made)) {
 		shown := &committed.Parts[i]
-		if own := t.parts.sealed[i]; own != nil && own.Seal == shown.Seal {
+		if t.sealedHere(shown) {
 			continue // The scheduler compares those.
 		}
 		for k, replay := range made[i] {
@@ -73,6 +73,25 @@ func (t *transcoding) mismatches(committed playlist.CommittedParts, made []madeP
 	}
 	if len(all) == 0 || !beginsWith(source, committed.Input.Bytes, committed.Input.Hash) {
 		return nil
+	}
+	return all
+}
+
+func (t *transcoding) sealedHere(shown *playlist.Part) bool {
+	own := t.parts.sealed[shown.Index]
+	return own != nil && own.Seal == shown.Seal
+}
+
+// cutEarlierParts returns what a listing's wholes have in place of the parts that an earlier pass committed. Their workers need not have signed any.
+func (t *transcoding) cutEarlierParts(committed playlist.CommittedParts, listing []rendition) []madePart {
+	all := make([]madePart, min(len(committed.Parts), len(t.Parts())))
+	for i := range all {
+		for _, cut := range listing {
+			if cut.receipt != nil && !t.sealedHere(&committed.Parts[i]) {
+				cut.Hash = proof.Sum(t.Parts()[i].Media(cut.receipt.Job.Profile, cut.data))
+				all[i] = append(all[i], cut)
+			}
+		}
 	}
 	return all
 }
@@ -127,7 +146,8 @@ func (p *Pipeline) withdrawEarlierParts(t *transcoding, listing []rendition) {
 	if len(t.parts.disputed) == 0 {
 		return
 	}
-	if wrong := shownResultIDs(t.mismatches(t.claim.Committed(), t.partsOfListing(listing), t.input.Data)); len(wrong) > 0 {
+	committed := t.claim.Committed()
+	if wrong := shownResultIDs(t.mismatches(committed, t.cutEarlierParts(committed, listing), t.input.Data)); len(wrong) > 0 {
 		p.withdraw(t.Header, wrong)
 	}
 }

@@ -57,6 +57,8 @@ type channelState struct {
 	noted   atomic.Pointer[notedSegment]
 	// doubted has the last parts of another gateway that differed from their replay here.
 	doubted atomic.Pointer[[]playlist.ResultID]
+	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.
+	refuted atomic.Pointer[[]playlist.Withdrawal]
 	// shown is a position before which the playlist is known to have shown all.
 	shown atomic.Uint64
 	// lastBound is the bound on its last segment's renditions.

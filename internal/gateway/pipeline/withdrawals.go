@@ -15,8 +15,35 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// The gateway that showed a wrong output may have died, and so may its referee. So every gateway that knows the channel withdraws it,
-// on each verdict and each conviction. The playlist group adds what else it spoils. See journal/bugs/checks/half-withdrawn-video.md.
+// A gateway stops serving an output as soon as it hears that it is wrong, with or without the ledger. The referee tells the playlist group,
+// and in case it dies, so does the gateway that carries the channel. Parts fail more often, so for those every gateway does.
+// See journal/bugs/checks/half-withdrawn-video.md.
+
+// refutedKept is more of a channel's outputs than a few cheats can sign in the time for which a playlist keeps them.
+const refutedKept = 512
+
+// Refuted returns the outputs of a channel that this gateway knows to be wrong. The slice is never changed.
+func (p *Pipeline) Refuted(channel string) []playlist.Withdrawal {
+	if state, ok := p.channels.Load(channel); ok {
+		if refuted := state.(*channelState).refuted.Load(); refuted != nil {
+			return *refuted
+		}
+	}
+	return nil
+}
+
+func (p *Pipeline) noteRefuted(h *proof.Header, ids []playlist.ResultID) {
+	state := p.state(h.Channel)
+	state.mu.Lock()
+	defer state.mu.Unlock()
+	refuted := slices.Clone(p.Refuted(h.Channel))
+	for _, id := range ids {
+		if w := (playlist.Withdrawal{Position: h.Position, ResultID: id}); !slices.Contains(refuted, w) {
+			refuted = append(refuted, w)
+		}
+	}
+	state.refuted.Store(new(refuted[max(len(refuted)-refutedKept, 0):]))
+}
 
 func (p *Pipeline) withdrawConvicted(convictions []*v1.Conviction) {
 	for _, conviction := range convictions {
@@ -27,19 +54,20 @@ func (p *Pipeline) withdrawConvicted(convictions []*v1.Conviction) {
 	}
 }
 
-// WithdrawRefuted withdraws, in the background, a low-latency channel's output that a referee has ruled wrong, and all that it spoils.
+// WithdrawRefuted withdraws, in the background, an output that a referee has ruled wrong, and all that it spoils.
 func (p *Pipeline) WithdrawRefuted(receipt proof.Receipt) {
 	h := &proof.Header{Channel: receipt.Job.Channel, Position: receipt.Job.Position}
-	if !p.LowLatency(h.Channel) {
-		return
-	}
 	refuted := playlist.ResultIDOf(&receipt)
 	wrong := []playlist.ResultID{refuted}
 	// A worker is convicted of one part only, and that decides between it and the replay of the rest.
 	if doubted := p.state(h.Channel).doubted.Load(); doubted != nil && slices.Contains(*doubted, refuted) {
 		wrong = *doubted
 	}
-	p.withdraw(h, wrong)
+	if carriedHere := p.state(h.Channel).ladder.Load() != nil; carriedHere || p.LowLatency(h.Channel) {
+		p.withdraw(h, wrong)
+	} else {
+		p.noteRefuted(h, wrong)
+	}
 }
 
 func resultIDsOf(outputs []*scheduler.Output) (ids []playlist.ResultID) {
@@ -49,8 +77,9 @@ func resultIDsOf(outputs []*scheduler.Output) (ids []playlist.ResultID) {
 	return ids
 }
 
-// withdraw is commitWithdrawal in the background.
+// withdraw takes effect here at once, and is committed in the background.
 func (p *Pipeline) withdraw(h *proof.Header, ids []playlist.ResultID) {
+	p.noteRefuted(h, ids)
 	p.openTasks.Add(1)
 	go func() {
 		defer p.openTasks.Add(-1)
@@ -62,8 +91,14 @@ func (p *Pipeline) withdraw(h *proof.Header, ids []playlist.ResultID) {
 func (p *Pipeline) commitWithdrawal(h *proof.Header, ids []playlist.ResultID) {
 	// The group's clock stands still in an outage, so the bytes would be served again after one of any length.
 	for some := range slices.Chunk(ids, playlist.MaxWithdrawn) {
-		for errors.Is(p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some), playlink.ErrUnavailable) && !p.Peers.Draining() {
+		err := p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some)
+		for errors.Is(err, playlink.ErrUnavailable) && !p.Peers.Draining() {
 			time.Sleep(checkEvery)
+			err = p.Playlists.Withdraw(context.Background(), h.Channel, h.Position, some)
+		}
+		if err != nil {
+			slog.Info("the withdrawal of wrong output is left to its referee", "channel", h.Channel, "position", h.Position, "cause", err)
+			return
 		}
 	}
 	slog.Info("withdrew output that a referee found wrong", "channel", h.Channel, "position", h.Position)

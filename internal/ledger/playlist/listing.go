@@ -17,7 +17,7 @@ type Rendition struct {
 	// FrameRate is nominal, in frames for 100 s. It is 0 without video.
 	FrameRate uint16
 	Flags     Flags
-	// ResultID is set if a worker made it for a low-latency channel. A substitute has that of the rendition which it repeats.
+	// ResultID is set if a worker made it. A substitute has that of the rendition which it repeats.
 	ResultID ResultID
 	// PartResultIDs joins those of the shown parts that make it up, if any do. The group fills it in. See HasPart.
 	PartResultIDs string

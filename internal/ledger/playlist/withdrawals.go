@@ -8,7 +8,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A referee may find a low-latency channel's bytes wrong after they were shown. Playlists cannot change, so a view lists such bytes apart.
+// A referee may find bytes wrong after they were shown. Playlists cannot change, so a view lists such bytes apart.
 // See journal/bugs/checks/half-withdrawn-video.md.
 
 const (
@@ -27,6 +27,34 @@ type Withdrawal struct {
 // Withdrawn reports whether a position's rendition or part was found wrong.
 func (v *View) Withdrawn(position proof.Position, id ResultID) bool {
 	return slices.Contains(v.Withdrawals, Withdrawal{position, id})
+}
+
+// Withdrawing returns the view as it will be once the group has been told that these outputs are wrong.
+func (v *View) Withdrawing(wrong []Withdrawal) *View {
+	var more []Withdrawal
+	for _, w := range wrong {
+		if w.Position+proof.Position(len(v.Removed)) < v.First || v.Withdrawn(w.Position, w.ResultID) {
+			continue
+		}
+		for _, id := range spoiledBy(w.ResultID, v.PartsAt(w.Position), v.renditionsAt(w.Position)) {
+			more = append(more, Withdrawal{w.Position, id})
+		}
+	}
+	if more == nil {
+		return v
+	}
+	next := *v
+	next.Withdrawals = slices.Concat(v.Withdrawals, more)
+	return &next
+}
+
+func (v *View) renditionsAt(position proof.Position) []Rendition {
+	for _, entries := range [][]Entry{v.Removed, v.Entries} {
+		if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Position == position }); i >= 0 {
+			return entries[i].Renditions
+		}
+	}
+	return nil
 }
 
 func validWithdraw(m *pb.Withdraw) bool {

@@ -1,0 +1,66 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+// journal/decisions/checks/what-checks-cannot-promise.md says why these stay open.
+
+func TestNoShownPartFailsALaterCheck(t *testing.T) {
+	const symptom = "a referee refuted parts that had been shown"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	w := partsWorld(t, 3)
+	o, log := w.streamParts(false)
+	cheat, task := w.holder(o)
+	task.spoilPart = wrongPart(0)
+	w.run(segmentTime / 2)
+	w.Disconnect(cheat.Worker)
+	w.run(deadlines.Gap)
+	requireComplete(t, o)
+	require.Empty(t, log.wrong, symptom)
+}
+
+func TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere(t *testing.T) {
+	const symptom = "the cheat still gets work"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	w := warm(t, 3)
+	w.Disconnect(w.fleet[3].Worker)
+	o := w.stream(0, func(o *outcome) { o.CheckPercent = 100 })
+	cheat, task := w.holder(o)
+	lie(task)
+	w.until(t, func() bool { return cheat.accusations > 0 })
+	w.run(10 * time.Second)
+	cheat.history = nil
+	w.load(24, segmentTime)
+	require.Zero(t, len(cheat.history), symptom) //nolint:testifylint // Empty would print every task.
+}
+
+func TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother(t *testing.T) {
+	const symptom = "the second gateway lists them"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	resent := func(o *outcome) { o.Resent, o.Header.Position = true, 0 }
+	cutOff, docket := partsWorld(t, 2), new(countingDocket)
+	cutOff.Disconnect(cutOff.fleet[2].Worker)
+	cutOff.fleet[0].answer = lie
+	cutOff.whole(0, resent, func(o *outcome) { o.Docket = docket })
+	cutOff.until(t, func() bool { return docket.accused > 0 })
+
+	second := partsWorld(t, 2)
+	second.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
+	o := second.whole(0, resent)
+	second.until(t, func() bool { return o.done })
+	_, wrong := count([]*outcome{o})
+	require.Zero(t, wrong, symptom)
+}
