@@ -112,23 +112,26 @@ func (s *slot) hasWrongPart(r *attempt, last int) bool {
 	return false
 }
 
-// checkGoneSegments requires that a whole output which is answered with 410 is itself wrong, and that its job was made in parts.
+// checkGoneSegments requires that a whole output which is answered with 410 is itself wrong.
 func (c *channel) checkGoneSegments() {
 	for _, e := range c.goneSegments {
 		s := c.slot(e.Position)
 		seen := s.shown[e.Rendition]
 		right := seen != nil && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality == record.Right })
-		spoiled := slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.Rendition == c.jobOf(e.Rendition) && s.hasWrongPart(r, proof.MaxParts) })
+		spoiled := slices.ContainsFunc(s.attempts, func(r *attempt) bool {
+			madeListed := seen != nil && r.gave(seen.Hash)
+			return madeListed || r.Rendition == c.jobOf(e.Rendition) && s.hasWrongPart(r, proof.MaxParts)
+		})
 		if c.breaks(fetchable, right || !spoiled) {
-			c.report(fetchable, "%s was withdrawn in %s, though it is not a wrong output that was made in parts", c.job(e.Position, e.Rendition), c.describe(e.Request))
+			c.report(fetchable, "%s was withdrawn in %s, though it is not a wrong output", c.job(e.Position, e.Rendition), c.describe(e.Request))
 		}
 	}
 }
 
-// checkWithdrawn judges the listed outputs that were made in parts, and that a referee then found wrong.
+// checkWithdrawn judges the listed outputs that a referee then found wrong.
 func (c *channel) checkWithdrawn(s *slot) {
 	for _, r := range s.attempts {
-		if !s.refutesListedParts(r) {
+		if !s.refutesListed(r) {
 			continue
 		}
 		seen, due := s.shown[r.Rendition], c.arrivedBy(r)+withdrawWithin
@@ -146,15 +149,14 @@ func (c *channel) checkWithdrawn(s *slot) {
 	}
 }
 
-// refutesListedParts reports whether an attempt is a referee's that ruled against a listed output which was made in parts.
-func (s *slot) refutesListedParts(r *attempt) bool {
+// refutesListed reports whether an attempt is a referee's that ruled against a listed output.
+func (s *slot) refutesListed(r *attempt) bool {
 	if !s.shows(r.Rendition) || !r.delivered() {
 		return false
 	}
 	listed := s.shown[r.Rendition].Hash
 	ruledOn := slices.ContainsFunc(r.Claims, func(claim record.Claim) bool { return claim.Output == listed })
-	inParts := slices.ContainsFunc(s.attempts, func(maker *attempt) bool { return maker.gave(listed) && len(maker.parts) > 0 })
-	return ruledOn && inParts && !r.gave(listed)
+	return ruledOn && !r.gave(listed)
 }
 
 // mayBeHeldUp reports whether a fault may have kept a referee's finding from the ledger until due.

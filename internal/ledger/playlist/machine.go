@@ -200,7 +200,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_Bar:
 		return m.bar(ch, barOf(op.Bar))
 	case *pb.Command_Withdraw:
-		return ch.withdraw(op.Withdraw, out)
+		return ch.withdraw(op.Withdraw, m.version, out)
 	case *pb.Command_UploadClaim:
 		return Result{Uploads: ch.claimUploads(m.now, op.UploadClaim, cmd.Clock)}
 	}

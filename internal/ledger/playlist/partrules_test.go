@@ -63,5 +63,8 @@ func TestAWithdrawalLastsAsLongAsItsEntry(t *testing.T) {
 		require.True(t, l.machine.View("news").Withdrawn(0, wrong))
 	}
 	require.Empty(t, l.machine.View("news").Withdrawals)
+	require.Empty(t, l.apply(withdraw).Changed, "a later one is only for recorders")
+	require.Empty(t, l.machine.View("news").Withdrawals)
+	withdraw.GetWithdraw().Position = 1
 	require.Equal(t, ErrTooLate, l.apply(withdraw).Results[0].Refusal)
 }

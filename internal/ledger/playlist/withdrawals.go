@@ -70,14 +70,27 @@ type WrongOutput struct {
 }
 
 // OwesWithdrawal reports whether the group has yet to be told of an output that a referee found wrong. earlierBroadcast is as in a Withdraw.
-// Without one, nothing is owed for a position that came after the channel's last parts.
+// Without one, nothing is owed for a position that the group knows to have shown only other bytes.
 func (m *Machine) OwesWithdrawal(channel string, w Withdrawal, earlierBroadcast uint64) bool {
 	ch := m.channels[channel]
 	if earlierBroadcast != 0 {
 		return !m.HasWrongOutput(channel, WrongOutput{w, earlierBroadcast})
 	}
-	mayBeShownInParts := ch.hasBroadcast() && w.Position < ch.next() && ch.mayHaveParts(w.Position)
-	return mayBeShownInParts && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
+	mayBeShown := ch.hasBroadcast() && ch.takesWithdrawals(w.Position, m.version) && !ch.listsOnlyOthers(w)
+	return mayBeShown && !m.HasWrongOutput(channel, WrongOutput{w, ch.broadcast.Number})
+}
+
+// takesWithdrawals is true of a forgotten position too, since a recording may have it. Before version 7, that held only for parts.
+func (ch *channel) takesWithdrawals(position proof.Position, version uint32) bool {
+	return position < ch.next() && (version >= version7 || position >= ch.shown.oldest() || ch.mayHaveParts(position))
+}
+
+func (ch *channel) listsOnlyOthers(w Withdrawal) bool {
+	s := &ch.shown
+	if w.Position < s.oldest() || w.Position >= s.next() || ch.mayHaveParts(w.Position) {
+		return false
+	}
+	return !slices.ContainsFunc(s.renditionsAt(w.Position), func(r Rendition) bool { return r.ResultID == w.ResultID })
 }
 
 // HasWrongOutput reports whether one waits for a recorder.
@@ -94,9 +107,9 @@ func (ch *channel) mayHaveParts(position proof.Position) bool {
 }
 
 // withdraw runs Withdraw.
-func (ch *channel) withdraw(cmd *pb.Withdraw, out *Outcome) Result {
+func (ch *channel) withdraw(cmd *pb.Withdraw, version uint32, out *Outcome) Result {
 	position := proof.Position(cmd.Position)
-	mayBeShown := position < ch.next() && (position >= ch.shown.oldest() || ch.mayHaveParts(position))
+	mayBeShown := ch.takesWithdrawals(position, version)
 	if !mayBeShown && cmd.EarlierBroadcast == 0 {
 		return Result{Refusal: ErrTooLate}
 	}

@@ -83,7 +83,7 @@ func TestAWrongPartSpoilsItsWholeAfterThePartsAreForgotten(t *testing.T) {
 	l.findWrong(t, 12)
 	l.findWrong(t, 31)
 	require.ElementsMatch(t, []byte{12, 10, 31}, numbersOf(l.machine.View("news").Withdrawals))
-	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{Position: 5}, 0), "the channel has had only whole segments since")
+	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{5, ResultID{12}}, 0), "that position has only other bytes")
 }
 
 func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
@@ -106,6 +106,20 @@ func TestRecordersAreFedAWrongOutputHoweverLateItIsFound(t *testing.T) {
 	l.confirmWithdrawal(t, WrongOutput{wrong, 1})
 	require.Empty(t, l.machine.AppendActive(nil))
 	require.False(t, l.machine.Feed("news", 1).HasWithdrawals)
+}
+
+func TestAChannelWithoutPartsTakesAVerdictOnWhatItMayHaveListed(t *testing.T) {
+	l, wrong := newLeader(), Withdrawal{ResultID: ResultID{10}}
+	l.apply(newStart("news", "nonce"))
+	l.apply(decideOf(l.openOf("news", 1, 0, "source", 1, 0), Listing{Renditions: numberedWholes}, 30_000))
+	require.True(t, l.machine.OwesWithdrawal("news", wrong, 0))
+	require.False(t, l.machine.OwesWithdrawal("news", Withdrawal{ResultID: ResultID{99}}, 0))
+
+	l.wait(time.Hour.Milliseconds())
+	require.False(t, l.machine.channels["news"].takesWithdrawals(0, version6), "a released log replays as it did")
+	require.True(t, l.machine.OwesWithdrawal("news", wrong, 0))
+	l.findWrong(t, 10)
+	require.True(t, l.machine.Feed("news", 1).HasWithdrawals)
 }
 
 func TestAWrongOutputWaitsForRecordersThatAreAwayForHours(t *testing.T) {
