@@ -46,7 +46,7 @@ func (w *Writer) backUpIfDue() time.Duration {
 	if state == nil {
 		return statePoll
 	}
-	if err := w.writeBackup(path, state); w.noteBackup(chain, state.Head.Moment.Mark, err) != nil {
+	if err := w.writeBackup(path, state); w.noteBackup(chain, path, state.Head.Moment.Mark, err) != nil {
 		slog.Error("could not write a backup to the archive", "dir", w.Dir, "error", err)
 		return failedBackupPause
 	}
@@ -56,11 +56,12 @@ func (w *Writer) backUpIfDue() time.Duration {
 	return w.backupEvery
 }
 
-func (w *Writer) noteBackup(of *chain, mark *moneyv1.Mark, err error) error {
+func (w *Writer) noteBackup(of *chain, path string, mark *moneyv1.Mark, err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.backupErr = err; err == nil {
 		of.hasBackup, w.saved, w.backedUp = true, max(w.saved, mark.Count), time.Now()
+		of.files = []string{path}
 	}
 	w.announce()
 	return err

@@ -3,10 +3,12 @@ package archive
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -122,25 +124,43 @@ func (w *partWriter) flush() (err error) {
 	return err
 }
 
-// prune keeps the newest backups, and the entries from the oldest of them on. No clock has a say.
+// prune keeps the newest backups, and as many more as reach back so many hours, with the entries from the oldest of them on.
+// A wrong clock can only make it keep fewer hours, or more files.
 func (f *folder) prune() error {
 	names, files, err := f.list()
-	// newestBefore returns the place of the last file of a kind before another place, or -1.
-	newestBefore := func(place int, kind string) int {
-		for place--; place >= 0 && (files[names[place]].kind != kind || files[names[place]].draft); {
-			place--
-		}
-		return place
+	ofKind := func(kind string, names []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return files[name].kind != kind || files[name].draft })
 	}
-	oldestBackup := len(names)
-	for range f.Backups {
-		oldestBackup = newestBefore(oldestBackup, backupKind)
+	backups := ofKind(backupKind, names)
+	if len(backups) < f.Backups {
+		return err
 	}
-	openThen := newestBefore(oldestBackup, entriesKind)
-	for place, name := range names[:max(oldestBackup, 0)] {
-		if place != openThen {
-			err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Dir, name)))
+	// Each start of the node makes a backup too. Of those beyond the newest, an hour's first and last are enough.
+	var unneeded []string
+	hourOf := func(backup int) time.Time { return files[backups[backup]].date.Truncate(time.Hour) }
+	oldest, reach := len(backups)-f.Backups, time.Duration(f.Backups-1)*(backupEvery-backupSpread)
+	for oldest > 0 && time.Since(files[backups[oldest]].date) < reach {
+		if oldest < len(backups)-f.Backups && hourOf(oldest-1).Equal(hourOf(oldest+1)) {
+			unneeded = append(unneeded, backups[oldest])
 		}
+		oldest--
+	}
+	before := names[:slices.Index(names, backups[oldest])]
+	if entries := ofKind(entriesKind, before); len(entries) > 0 {
+		before = slices.DeleteFunc(before, func(name string) bool { return name == entries[len(entries)-1] }) // It was open then.
+	}
+	for _, name := range append(unneeded, before...) {
+		err = errors.Join(err, f.FS.Remove(f.FS.PathJoin(f.Dir, name)))
 	}
 	return err
+}
+
+// check fails if somebody has taken one of these files away, or has mounted another disk over them.
+func (f *folder) check(paths []string) error {
+	for _, path := range paths {
+		if _, err := f.FS.Stat(path); err != nil {
+			return fmt.Errorf("a file that a restore needs is gone; copy the archive's files, and never move them: %w", err)
+		}
+	}
+	return nil
 }

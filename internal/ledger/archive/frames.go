@@ -104,16 +104,19 @@ const (
 // A fileName is unique among all nodes' files, so their folders can be copied into one.
 type fileName struct {
 	network, node string
-	// serial orders one folder's files. The date after it is only for people, and for a folder that starts again from 1.
+	// serial orders one folder's files. The date after it keeps a folder that starts again from 1 apart.
 	serial uint64
+	date   time.Time
 	kind   string
 	draft  bool
 }
 
-var namePattern = regexp.MustCompile(`^([0-9a-f]{8})-(.+)-(\d{8,})-\d{8}T\d{6}Z\.(entries|backup)(\.draft)?$`)
+const dateLayout = "20060102T150405Z"
+
+var namePattern = regexp.MustCompile(`^([0-9a-f]{8})-(.+)-(\d{8,})-(\d{8}T\d{6}Z)\.(entries|backup)(\.draft)?$`)
 
 func (n fileName) dated() string {
-	return fmt.Sprintf("%s-%s-%08d-%s.%s", n.network, n.node, n.serial, time.Now().UTC().Format("20060102T150405Z"), n.kind)
+	return fmt.Sprintf("%s-%s-%08d-%s.%s", n.network, n.node, n.serial, time.Now().UTC().Format(dateLayout), n.kind)
 }
 
 func parseName(name string) (n fileName, ok bool) {
@@ -122,5 +125,6 @@ func parseName(name string) (n fileName, ok bool) {
 		return n, false
 	}
 	serial, err := strconv.ParseUint(parts[3], 10, 64)
-	return fileName{parts[1], parts[2], serial, parts[4], parts[5] != ""}, err == nil
+	date, _ := time.Parse(dateLayout, parts[4]) // A file with no date counts as old.
+	return fileName{parts[1], parts[2], serial, date, parts[5], parts[6] != ""}, err == nil
 }

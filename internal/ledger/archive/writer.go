@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,6 +68,7 @@ type Writer struct {
 	queue       []*moneyv1.Batch
 	queuedBytes int
 	delivered   []*moneyv1.Batch_Delivered
+	started     []string
 	// newest is the state after the last entry that was appended.
 	newest *moneyv1.Moment
 	chain  *chain
@@ -84,6 +86,8 @@ type Writer struct {
 type chain struct {
 	synced    uint64
 	hasBackup bool
+	// files has the paths of its newest backup, and then of the entries after that.
+	files []string
 }
 
 // Open makes the folder if there is none. The caller must Run the writer.
@@ -125,6 +129,15 @@ func (w *Writer) AppendDelivered(event *moneyv1.Batch_Delivered) {
 	defer w.mu.Unlock()
 	if w.entriesErr == nil { // Otherwise the backup that must follow has it.
 		w.delivered = append(w.delivered, event)
+	}
+}
+
+// AppendStarted notes that a channel has begun a broadcast.
+func (w *Writer) AppendStarted(channel string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.entriesErr == nil { // The other nodes note it too.
+		w.started = append(w.started, channel)
 	}
 }
 
@@ -258,6 +271,11 @@ func (w *Writer) flush(file *entriesFile) error {
 		batch.Members = members
 	}
 	err := file.append(batches)
+	if err == nil {
+		if err = w.check(w.noteFile(chain, file.path)); err != nil {
+			file.close()
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil {
@@ -276,20 +294,30 @@ func (w *Writer) flush(file *entriesFile) error {
 	return nil
 }
 
+// noteFile returns a chain's files, which end with this one of entries.
+func (w *Writer) noteFile(of *chain, path string) []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !slices.Contains(of.files, path) {
+		of.files = append(of.files, path)
+	}
+	return of.files
+}
+
 // take empties the queue, and returns the chain that its last entry belongs to.
 func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	batches := w.queue
 	if len(batches) == 0 {
-		if w.newest == nil || len(w.delivered)+len(w.usage) == 0 {
+		if w.newest == nil || len(w.delivered)+len(w.started)+len(w.usage) == 0 {
 			return nil, nil
 		}
 		batches = []*moneyv1.Batch{{Follows: w.newest.Mark, End: w.newest}}
 	}
 	last := batches[len(batches)-1]
-	last.Delivered, last.Usage = w.delivered, w.usage
-	w.queue, w.queuedBytes, w.delivered, w.usage = nil, 0, nil, nil
+	last.Delivered, last.Started, last.Usage = w.delivered, w.started, w.usage
+	w.queue, w.queuedBytes, w.delivered, w.started, w.usage = nil, 0, nil, nil, nil
 	w.waitingSince = cmp.Or(w.waitingSince, time.Now())
 	return batches, w.chain
 }
@@ -298,6 +326,7 @@ func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
 type entriesFile struct {
 	folder *folder
 	file   vfs.File
+	path   string
 	opened time.Time
 	size   int
 }
@@ -317,7 +346,8 @@ func (f *entriesFile) append(batches []*moneyv1.Batch) (err error) {
 		f.close()
 	}
 	if f.file == nil {
-		f.file, err = f.folder.create(f.folder.nextPath(entriesKind), write)
+		f.path = f.folder.nextPath(entriesKind)
+		f.file, err = f.folder.create(f.path, write)
 		f.opened, f.size = time.Now(), 0
 	} else if err = cmp.Or(write(f.file), f.file.Sync()); err != nil {
 		f.close()

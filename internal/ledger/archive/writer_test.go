@@ -245,3 +245,49 @@ func TestUsageIsWrittenEachMinuteIfItHasChangedAndAtAStop(t *testing.T) {
 		require.Equal(t, []uint64{10, 30, 35}, written)
 	})
 }
+
+// restart makes the writer begin a new chain, as the start of a node does.
+func (n *node) restart() {
+	n.machine.Hook(money.Hooks{})
+	n.note("missed")
+	n.machine.Hook(money.Hooks{Applied: n.Append})
+	n.note("first")
+	time.Sleep(time.Second)
+	synctest.Wait()
+}
+
+func TestRestartsPushOutNoHourlyBackupAndNoEntry(t *testing.T) {
+	onNode(t, func(n *node) {
+		for range 2 {
+			time.Sleep(time.Hour + time.Minute)
+			n.note("hourly")
+		}
+		synctest.Wait()
+		before := n.files(n.disk, "")
+		for range 30 {
+			n.restart()
+		}
+		require.Subset(t, n.files(n.disk, ""), before)
+		require.Less(t, len(n.files(n.disk, ".backup")), 10, "a node that keeps crashing fills its disk")
+	})
+}
+
+func TestNothingIsConfirmedThatNeedsAFileWhichWasTakenAway(t *testing.T) {
+	for _, kind := range []string{"", ".entries", ".backup"} {
+		onNode(t, func(n *node) {
+			n.note("earlier")
+			require.NoError(t, n.Await(n.Context()))
+			for _, path := range n.files(n.disk, kind) {
+				require.NoError(t, n.disk.Remove(path))
+			}
+			for n.note("later"); n.Await(n.Context()) != nil; {
+				time.Sleep(time.Second)
+				n.note("again")
+			}
+			set, err := archive.Read(n.disk, n.key, n.files(n.disk, ""))
+			require.NoError(t, err)
+			ends := set.Ends()
+			require.True(t, len(ends) > 0 && ends[0].Base != nil && ends[0].Mark.Count == n.machine.History().Mark.Count, kind)
+		})
+	}
+}

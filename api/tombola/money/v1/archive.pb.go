@@ -32,7 +32,9 @@ type Batch struct {
 	Delivered []*Batch_Delivered     `protobuf:"bytes,4,rep,name=delivered,proto3" json:"delivered,omitempty"`
 	Usage     []*Batch_Usage         `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
 	// The names of the ledger's nodes. Only the leader's archive is sure to have the newest entries.
-	Members       []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Members []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	// The channels that have begun a broadcast. Archives of version 6 may lack them.
+	Started       []string `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,6 +107,13 @@ func (x *Batch) GetUsage() []*Batch_Usage {
 func (x *Batch) GetMembers() []string {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Batch) GetStarted() []string {
+	if x != nil {
+		return x.Started
 	}
 	return nil
 }
@@ -523,14 +532,15 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\x9b\x05\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\xb5\x05\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
 	"\x03end\x18\x03 \x01(\v2\x18.tombola.money.v1.MomentR\x03end\x12?\n" +
 	"\tdelivered\x18\x04 \x03(\v2!.tombola.money.v1.Batch.DeliveredR\tdelivered\x123\n" +
 	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\tR\amembers\x1ay\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
+	"\astarted\x18\a \x03(\tR\astarted\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
