@@ -21,7 +21,7 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-func TestAnOpenPlayerGoesOnAfterARestoreHasTakenPositionsBack(t *testing.T) {
+func TestAnOpenPlayerGoesOnAfterARestoreHasMadePositionsLeap(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
 	c, backup := n.createChannel("newsroom"), filepath.Join(t.TempDir(), "backup")
@@ -37,9 +37,10 @@ func TestAnOpenPlayerGoesOnAfterARestoreHasTakenPositionsBack(t *testing.T) {
 	encoder.Kill()
 	n.restoreAlone(backup)
 	awaitLog(t, n.Gateways[0], 2, "gateway is serving")
-	awaitDrained(t, c)
+	leapt := awaitDrained(t, c)
+	require.Greater(t, leapt, proof.Position(28))
 	encode(t, c.RTMPURL, smallPicture, withSound)
-	p.await("an early position", func(s playerState) bool { return s.Position < 28 && s.State == "Playing, verified" })
+	p.await("a position after the leap", func(s playerState) bool { return s.Position >= leapt && s.State == "Playing, verified" })
 }
 
 func TestAConvictionIsNotAnnouncedAgainAfterARestore(t *testing.T) {

@@ -139,7 +139,7 @@ func TestARestoreAfterAReleaseThatCameTooSoonMixesNoCustomersAndTakesNothingTwic
 	var deposits []uint64
 	for _, end := range ends {
 		said := g.shell("rm -f restored.backup\n" + strings.TrimSpace(g.replay) + " --to " + end[1]).ok()
-		require.Regexp(t, `somebody else's:\n.*fund_account.*"sport"`, said)
+		require.Regexp(t, `somebody else's:\n.*create_account.*"sport".*\n.*fund_account.*"sport"`, said)
 		g.loseDisks()
 		g.load()
 		g.shell(g.release).ok()

@@ -89,8 +89,10 @@ type gatewayCommands struct {
 type gatewayRun struct{ Node }
 
 func (c gatewayRun) Run(ctx context.Context) error {
+	ports := gateway.KeptPorts{}
+	defer ports.Close()
 	return c.run(ctx, "gateway", func(f *config.File, probe *ops.Probe) error {
-		f.Gateway.Ready, f.Gateway.Health = probe.Ready, probe.Health
+		f.Gateway.Ready, f.Gateway.Health, f.Gateway.Ports = probe.Ready, probe.Health, ports
 		return gateway.Run(ctx, f.Gateway)
 	})
 }

@@ -76,9 +76,12 @@ func (r restoreResult) Print(w io.Writer) {
 		r.File, timeOfEnd(r.End), r.End.Hash, r.Replayed, r.LeftOut)
 	section(w, "Warnings", r.Warnings)
 	section(w, "Carried over from what was left out", r.Carried)
-	section(w, "Waiting for their account or worker, or frozen until you enter its fundings again, or fund the prizes that were left out", r.Waiting)
+	section(w, "Waiting until you enter their account, channel, worker or fundings again, or fund the prizes that were left out", r.Waiting)
 	section(w, "Enter these again, in order, and fundings under the same ids", r.EnterAgain)
+	section(w, "Ask the owner before you enter these, since the channel has been used since, or may be another of its name", r.Doubtful)
 	section(w, "Do not enter these as they are, since the name is now somebody else's", r.Namesakes)
+	section(w, "Do not enter these, since later changes have replaced them", r.Superseded)
+	section(w, "Give these channels new stream keys with `tombola channel rotate-key`, since nobody holds theirs", r.Keyless)
 	held := "Nothing can be withdrawn"
 	if r.Paused {
 		held = "Entries may be missing, so nothing can be broadcast or withdrawn"

@@ -57,6 +57,8 @@ type Config struct {
 	Ready func() `yaml:"-"`
 	// Health is given a check of whether it still can.
 	Health func(check func() error) `yaml:"-"`
+	// Ports may be nil.
+	Ports KeptPorts `yaml:"-"`
 
 	// httpsURL is the base URL of HTTPS, unless URL was given as one.
 	httpsURL string

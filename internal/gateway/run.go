@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ports"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/hugepages"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -50,6 +51,7 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
+	g.Playlists.Join(g.Playlists.LeastBroadcast)
 	for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
 		prometheus.MustRegister(metrics)
 		defer prometheus.Unregister(metrics)
@@ -76,14 +78,14 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, &g.ingests, g.Awake), g.uploads.Forwarded)
-		vitals = peers.WithSeen(vitals, g.live.LastSeen)
+		vitals = peers.WithSeen(vitals, g.Playlists.RestoreEpoch(), g.live.LastSeen)
 		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.withIngestLink(vitals), g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
 	})
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(life, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	context.AfterFunc(life, func() { cancel(context.Cause(life)) })
 	err = g.serve(ctx, bound)
 	stop()
 	return errors.Join(err, core.Wait())
@@ -91,7 +93,8 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, bound listeners) error {
-	defer g.serveHTTP(bound, g.routes())()
+	stopHTTP := g.serveHTTP(bound, g.routes())
+	defer stopHTTP()
 	encoders, ctx := errgroup.WithContext(ctx)
 	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.encoders) })
 	if g.config.Health != nil {
@@ -103,8 +106,13 @@ func (g *gateway) serve(ctx context.Context, bound listeners) error {
 	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "memory_mb", g.config.MemoryMB, "run", g.Incarnation.Key())
 
 	<-ctx.Done()
+	patience := drainTimeout
+	if client.Restored(context.Cause(ctx)) {
+		stopHTTP()   // Players ask again on a new connection, where a 503 would end them.
+		patience = 0 // Nothing that it holds can be listed or handed on.
+	}
 	g.Peers.Drain()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 	defer cancel()
 	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
 	var last errgroup.Group
@@ -148,11 +156,11 @@ func listen(config Config) (l listeners, err error) {
 			return l, err
 		}
 	}
-	if l.http, err = net.Listen("tcp", config.HTTP); err != nil {
+	if l.http, err = config.Ports.listen(config.HTTP); err != nil {
 		return l, fmt.Errorf("gateway.http: %w", err)
 	}
 	if config.HTTPS != "" {
-		if l.https, err = net.Listen("tcp", config.HTTPS); err != nil {
+		if l.https, err = config.Ports.listen(config.HTTPS); err != nil {
 			return l, fmt.Errorf("gateway.https: %w", err)
 		}
 	}

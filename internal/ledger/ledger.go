@@ -78,6 +78,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending, Access: bars.setAccess})
 	playlists.Told, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
+	playlists.Started, playlists.LastRestore = s.archive.AppendStarted, s.lastRestore()
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}

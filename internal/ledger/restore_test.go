@@ -30,9 +30,9 @@ func (n *network) restore(backup []byte, suffix string) {
 }
 
 // replay runs `tombola ledger restore` on the folders that match a pattern, and returns its backup.
-func (n *network) replay(pattern string, flags ...string) []byte {
+func (n *network) replay(pattern string) []byte {
 	out := filepath.Join(n.TempDir(), "restored.backup")
-	status, said := n.offline(slices.Concat(must(filepath.Glob(n.path(pattern))), []string{"--out", out}, flags)...)
+	status, said := n.offline(slices.Concat(must(filepath.Glob(n.path(pattern))), []string{"--out", out})...)
 	require.Zero(n, status, said)
 	return must(os.ReadFile(out))
 }

@@ -160,6 +160,7 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	if err != nil {
 		return err
 	}
+	p = h.afterLeap(r.Context(), channel, p)
 	rung := p.rung(rendition)
 	if rung < 0 {
 		return errNoRendition

@@ -26,6 +26,8 @@ const (
 	seenPath = "/seen/1"
 	// currentHeader has the group's clock when the view was current.
 	currentHeader = "Tombola-Current-At"
+	// epochHeader has the restore epoch of the ledger that the view is from. A gateway of version 6 sends none.
+	epochHeader = "Tombola-Restore-Epoch"
 	// asksPerSecond bounds what viewers can make this gateway ask of others, since they may ask for positions that nobody has seen.
 	asksPerSecond = 500
 	// A search ends after searchLimit, and gives each gateway answerLimit.
@@ -34,10 +36,11 @@ const (
 
 // A Search asks the other gateways for views of playlists.
 type Search struct {
-	names    func() []string
-	forward  func(name string, r *http.Request) (*http.Response, error)
-	budget   *rate.Limiter
-	searches singleflight.Group
+	restoreEpoch uint64
+	names        func() []string
+	forward      func(name string, r *http.Request) (*http.Response, error)
+	budget       *rate.Limiter
+	searches     singleflight.Group
 }
 
 type sighting struct {
@@ -53,7 +56,7 @@ func NewSearch(w *Watch) *Search {
 		}
 		return names
 	}
-	return &Search{names: names, forward: NewForwarder(w).Forward, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
+	return &Search{restoreEpoch: w.Playlists.RestoreEpoch(), names: names, forward: NewForwarder(w).Forward, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
 }
 
 // Seen returns a view of any age that reaches a point, and when it was current. It is nil if no gateway that answers has one.
@@ -110,6 +113,9 @@ func (s *Search) ask(ctx context.Context, name, question string) (*sighting, err
 	if err != nil || response.StatusCode != http.StatusOK {
 		return nil, err
 	}
+	if epoch := response.Header.Get(epochHeader); epoch != "" && epoch != fmt.Sprint(s.restoreEpoch) {
+		return nil, nil
+	}
 	whole, err := playlist.DecodeChange(body)
 	if err != nil {
 		return nil, err
@@ -120,7 +126,7 @@ func (s *Search) ask(ctx context.Context, name, question string) (*sighting, err
 }
 
 // WithSeen adds to a link port's handler the answers to other gateways' searches. lastSeen may return nil.
-func WithSeen(next http.Handler, lastSeen func(channel string) (*playlist.View, playlist.Time)) http.Handler {
+func WithSeen(next http.Handler, restoreEpoch uint64, lastSeen func(channel string) (*playlist.View, playlist.Time)) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.HandleFunc("GET "+seenPath, func(w http.ResponseWriter, r *http.Request) {
@@ -135,6 +141,7 @@ func WithSeen(next http.Handler, lastSeen func(channel string) (*playlist.View, 
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
+		w.Header().Set(epochHeader, fmt.Sprint(restoreEpoch))
 		w.Header().Set(currentHeader, fmt.Sprint(currentAt))
 		_, _ = w.Write(view.Since(playlist.Cursor{})) // It fails only if the caller has left.
 	})

@@ -139,13 +139,13 @@ func (s *Set) Replay(end *End, machine *money.Machine) error {
 	return nil
 }
 
-// NewestLife returns the highest name of a life on any branch.
-func (s *Set) NewestLife() (newest int64) {
+// NewestDate returns the highest of any branch: the name of a life, or what a leader's clock read.
+func (s *Set) NewestDate() (newest int64) {
 	for _, r := range s.runs {
-		newest = max(newest, r.end.Life)
+		newest = max(newest, r.end.Life, r.end.UnixMs)
 	}
 	for _, b := range s.Backups {
-		newest = max(newest, b.Head.Moment.Life)
+		newest = max(newest, b.Head.Moment.Life, b.Head.Moment.UnixMs)
 	}
 	return newest
 }

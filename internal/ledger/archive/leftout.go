@@ -8,10 +8,15 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
+// Compare goes by lives first. A life follows all that its restore carried over, though that may have had higher counts.
+func (p Place) Compare(other Place) int {
+	return cmp.Or(cmp.Compare(p.Life, other.Life), cmp.Compare(p.Mark.Count, other.Mark.Count), cmp.Compare(p.Mark.Leadership, other.Mark.Leadership))
+}
+
 // LeftOut is what a set has that a state lacks, apart from what earlier restores have dealt with.
 type LeftOut struct {
 	Entries money.Spans
-	// Decisions has each of theirs once, by count.
+	// Decisions has each of theirs once, in order.
 	Decisions []Decided
 	// Holes has entries of those branches that no file has. More may be missing before each.
 	Holes money.Spans
@@ -46,9 +51,7 @@ func (s *Set) LeftOutOf(history *moneyv1.History) (left LeftOut) {
 		}
 	}
 	left.Holes = mentioned.Union(nil).Without(slices.Concat(known, left.Entries, offline))
-	byPlace := func(a, b Decided) int {
-		return cmp.Or(cmp.Compare(a.Mark.Count, b.Mark.Count), cmp.Compare(a.Mark.Leadership, b.Mark.Leadership))
-	}
+	byPlace := func(a, b Decided) int { return a.Compare(b.Place) }
 	slices.SortFunc(left.Decisions, byPlace)
 	left.Decisions = slices.CompactFunc(left.Decisions, func(a, b Decided) bool { return byPlace(a, b) == 0 })
 	return left
@@ -66,18 +69,42 @@ func (s *Set) branchStart(history money.Spans, leftOut *moneyv1.Mark) (first uin
 	return first
 }
 
-// DecidedLater returns the decisions that a state has and that outrank a left-out entry.
-// Those are its own since their branches parted, and any that an earlier restore carried over from after that entry.
-func (s *Set) DecidedLater(state *moneyv1.History, leftOut *moneyv1.Mark) (later []Decided) {
-	parted := s.branchStart(state.Applied, leftOut)
-	for _, r := range s.runs {
-		for _, d := range r.decisions {
-			ownSince := d.Mark.Count >= parted && money.Spans(state.Applied).Has(d.Mark)
-			carriedFromLater := d.Mark.Count > leftOut.Count && money.Spans(state.LeftOut).Has(d.Mark)
-			if ownSince || carriedFromLater {
-				later = append(later, d)
+// SinceParting returns a test for the entries that a state has applied since its branch parted from that of a left-out one.
+func (s *Set) SinceParting(state *moneyv1.History, leftOut Place) func(Place) bool {
+	parted := s.branchStart(state.Applied, leftOut.Mark)
+	return func(p Place) bool {
+		return (p.Mark.Count >= parted || p.Life > leftOut.Life) && money.Spans(state.Applied).Has(p.Mark)
+	}
+}
+
+// NewestLeadingTo returns the last of some decisions from which the files lead to an entry with no hole. It may be that entry.
+func (s *Set) NewestLeadingTo(mark *moneyv1.Mark, among []Decided) (newest Decided, found bool) {
+	for r := s.leadingTo(mark); r != nil && len(among) > 0 && !found; r = s.leadingTo(mark) {
+		for _, d := range among {
+			if d.Mark.Count <= mark.Count && d.Mark.Count > newest.Mark.GetCount() && r.entries.Has(d.Mark) {
+				newest, found = d, true
 			}
 		}
+		mark = r.follows
 	}
-	return later
+	return newest, found
+}
+
+// Decisions returns those of all branches, once for each file that has them.
+func (s *Set) Decisions() (all []Decided) {
+	for _, r := range s.runs {
+		all = append(all, r.decisions...)
+	}
+	return all
+}
+
+// Starts returns where each channel began a broadcast, on any branch.
+func (s *Set) Starts() map[string][]Place {
+	all := map[string][]Place{}
+	for _, r := range s.runs {
+		for _, start := range r.starts {
+			all[start.channel] = append(all[start.channel], start.Place)
+		}
+	}
+	return all
 }

@@ -45,12 +45,25 @@ type run struct {
 	end       *moneyv1.Moment
 	entries   money.Spans
 	decisions []Decided
+	starts    []start
 }
 
-// Decided is a decision, with its command and its place. The mark has no hash.
+// A Place is that of an entry in a ledger's history. The mark may have no hash.
+type Place struct {
+	Mark *moneyv1.Mark
+	Life int64
+}
+
+// Decided is a decision, with its command.
 type Decided struct {
 	*moneyv1.Decision
-	Mark *moneyv1.Mark
+	Place
+}
+
+// A start is a broadcast's. Its place is that of the last entry before it was archived.
+type start struct {
+	channel string
+	Place
 }
 
 // A Kind is what a file's name says of it.
@@ -137,8 +150,11 @@ func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 		r.entries = r.entries.With(entry.Leadership, count)
 		if entry.Decision != nil {
 			entry.Decision.Command = entry.Command
-			r.decisions = append(r.decisions, Decided{entry.Decision, &moneyv1.Mark{Count: count, Leadership: entry.Leadership}})
+			r.decisions = append(r.decisions, Decided{entry.Decision, Place{&moneyv1.Mark{Count: count, Leadership: entry.Leadership}, b.End.Life}})
 		}
+	}
+	for _, channel := range b.Started {
+		r.starts = append(r.starts, start{channel, Place{b.End.Mark, b.End.Life}})
 	}
 }
 

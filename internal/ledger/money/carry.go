@@ -2,7 +2,6 @@ package money
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,224 +12,59 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-// A restore may leave entries out: those past a hole in the archives, or of another branch. Staff can enter most of them again.
-// The restore itself carries over those that they cannot enter, and those that shut somebody out.
+// A restore may leave entries out: those past a hole in the archives, or of another branch. It carries some of their decisions over.
+// Each was permitted when it was made, so only its subject is checked. See journal/decisions/ledger/carrying-decisions-over.md.
 
-// decisionOf returns nil unless a permitted command is a Decision. Its command is left empty.
-func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
+// A CarryResult is what became of a left-out clause.
+type CarryResult int
+
+const (
+	// NotCarried is one that staff must enter again.
+	NotCarried CarryResult = iota
+	// Carried is one that the ledger has made, now or before.
+	Carried
+	// Waits is one that the ledger makes once it has its subject, or enough money.
+	Waits
+	// Superseded is one that a later decision has made pointless.
+	Superseded
+	// Namesake is one whose subject's name is another's.
+	Namesake
+	// Doubtful is one that may or may not be right for the channel of its name. Staff must decide.
+	Doubtful
+)
+
+// Carry makes a left-out clause. It must follow the restore's own command. It is no command, so it is only for a machine that no node is running.
+func (m *Machine) Carry(d *moneyv1.Decision) CarryResult {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.ContainsFunc(m.recovery.Waiting, func(w *moneyv1.Decision) bool { return isSameDecision(w, d) }) {
+		return Waits
+	}
+	cmd := CommandOf(d)
+	if r := cmd.GetUpdateFund(); r != nil && !m.noteFundWithdrawal(r) {
+		return Carried
+	}
+	if m.ownerPresence(d, cmd) == NameTaken {
+		return Namesake
+	}
+	result := m.tryCarried(d, false)
 	switch {
-	case cmd.GetConvict() != nil:
-		return &moneyv1.Decision{}
-	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil:
-		return nil
-	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.
-		return nil
+	case result == Waits && !m.since(version7) && !waitsInVersion6(cmd):
+		return NotCarried
+	case result == Waits:
+		m.recovery.Waiting = append(m.recovery.Waiting, d)
+	case result == Carried:
+		m.retryWaiting(false)
 	}
-	if a := s.accountConcerned(cmd); a != nil {
-		return &moneyv1.Decision{Owner: FirstOwner(a.Account), Nonce: a.Nonce}
-	}
-	if o := s.operatorConcerned(cmd); o != nil {
-		return &moneyv1.Decision{Owner: o.Key}
-	}
-	return &moneyv1.Decision{}
+	return result
 }
 
-// operatorConcerned returns the operator that a transfer names, or nil.
-func (s *state) operatorConcerned(cmd *moneyv1.Command) *operator {
-	return s.operators[cmp.Or(cmd.GetFundOperator().GetOperator(), cmd.GetWithdrawEarnings().GetOperator())]
+func isSameDecision(a, b *moneyv1.Decision) bool {
+	return bytes.Equal(a.Command, b.Command) && proto.Equal(a, b)
 }
 
-// accountConcerned returns the account that a command names, or nil.
-func (s *state) accountConcerned(cmd *moneyv1.Command) *account {
-	switch c := cmd.Change.(type) {
-	case *moneyv1.Command_FundAccount:
-		return s.accounts[c.FundAccount.Account]
-	case *moneyv1.Command_SetRateCap:
-		return s.accounts[c.SetRateCap.Account]
-	case *moneyv1.Command_ReviewRefunds:
-		return s.accounts[c.ReviewRefunds.Account]
-	case *moneyv1.Command_CreateChannel:
-		return s.accounts[c.CreateChannel.Account]
-	case *moneyv1.Command_WithdrawFunds:
-		return s.accounts[c.WithdrawFunds.Account]
-	case *moneyv1.Command_UpdateAccount:
-		return s.accounts[c.UpdateAccount.Account]
-	case *moneyv1.Command_CreateSigningKey:
-		return s.accounts[c.CreateSigningKey.Account]
-	case *moneyv1.Command_RevokeSigningKey:
-		return s.accounts[c.RevokeSigningKey.Account]
-	case *moneyv1.Command_UpdateChannel:
-		return s.accounts[s.channels[c.UpdateChannel.Name].GetAccount()]
-	}
-	return nil
-}
-
-// isSubjectOf tells the account that a decision was about from another of the same name.
-func (a *account) isSubjectOf(d *moneyv1.Decision) bool {
-	return a != nil && (bytes.Equal(FirstOwner(a.Account), d.Owner) || len(d.Nonce) > 0 && bytes.Equal(a.Nonce, d.Nonce))
-}
-
-// HasNamesake reports whether the account or operator that a decision names is somebody else's here.
-func (m *Machine) HasNamesake(d *moneyv1.Decision) bool {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	cmd := CommandOf(d)
-	a, o := m.accountConcerned(cmd), m.operatorConcerned(cmd)
-	return a != nil && !a.isSubjectOf(d) || o != nil && !bytes.Equal(o.Key, d.Owner)
-}
-
-// CommandOf decodes a decision's command.
-func CommandOf(d *moneyv1.Decision) *moneyv1.Command {
-	cmd := &moneyv1.Command{}
-	if err := proto.Unmarshal(d.Command, cmd); err != nil {
-		panic(err) // A machine has applied it.
-	}
-	return cmd
-}
-
-// Carried returns the part of a left-out decision that a restore carries over, or nil. whole says that it is all of it.
-func Carried(d *moneyv1.Decision) (part *moneyv1.Decision, whole bool) {
-	cmd := CommandOf(d)
-	kept := &moneyv1.Command{Change: cmd.Change}
-	switch c := cmd.Change.(type) {
-	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings, *moneyv1.Command_Convict, *moneyv1.Command_Overturn,
-		*moneyv1.Command_Revoke, *moneyv1.Command_RevokeSigningKey:
-	case *moneyv1.Command_UpdateAccount:
-		r := c.UpdateAccount
-		if !r.GetSuspended() && len(r.NewOwner) == 0 {
-			return nil, false
-		}
-		shutOut := &pb.UpdateAccountRequest{RequestId: r.RequestId, Account: r.Account, Suspended: r.Suspended, NewOwner: r.NewOwner, Reason: r.Reason}
-		kept.Change = &moneyv1.Command_UpdateAccount{UpdateAccount: shutOut}
-	case *moneyv1.Command_UpdateChannel:
-		r := c.UpdateChannel
-		if len(r.StreamKeyHash) == 0 && !r.GetSuspended() && !r.Delete && !r.Settings.GetPrivate() {
-			return nil, false
-		}
-		shutOut := &pb.UpdateChannelRequest{RequestId: r.RequestId, Name: r.Name, StreamKeyHash: r.StreamKeyHash, Delete: r.Delete, End: r.End, AsTenant: r.AsTenant}
-		if r.GetSuspended() {
-			shutOut.Suspended = r.Suspended
-		}
-		if r.Settings.GetPrivate() {
-			shutOut.Settings = &pb.ChannelSettings{Private: r.Settings.Private}
-		}
-		kept.Change = &moneyv1.Command_UpdateChannel{UpdateChannel: shutOut}
-	default:
-		return nil, false
-	}
-	whole = proto.Equal(kept, &moneyv1.Command{Change: cmd.Change})
-	if cmd.GetUpdateAccount() != nil || cmd.GetUpdateChannel() != nil || cmd.GetRevokeSigningKey() != nil {
-		kept.Caller = &moneyv1.Caller{Key: cmd.Caller.GetKey(), Admin: cmd.Caller.GetAdmin(), Tenant: cmd.Caller.GetTenant()}
-	}
-	if kept.GetUpdateChannel().GetSettings() != nil {
-		kept.Caller.Admin, kept.Caller.Tenant = true, false // Only staff change settings while the ledger is paused.
-	}
-	return &moneyv1.Decision{Command: encode(kept), Owner: d.Owner, Nonce: d.Nonce}, whole
-}
-
-func (s *state) carryOver(decisions []*moneyv1.Decision) {
-	known := map[string]bool{}
-	s.recovery.Waiting = slices.DeleteFunc(append(s.recovery.Waiting, decisions...), func(d *moneyv1.Decision) bool {
-		repeat := known[string(encode(d))]
-		known[string(encode(d))] = true
-		return repeat
-	})
-	s.retryCarried()
-}
-
-// retryCarried makes the waiting decisions that can now be made, and freezes the funds of each withdrawal that cannot.
-func (s *state) retryCarried() {
-	for _, d := range s.recovery.Waiting {
-		if w := s.withdrawalOf(d); w != nil {
-			*w.frozen = 0
-		}
-	}
-	s.recovery.Waiting = slices.DeleteFunc(s.recovery.Waiting, s.tryCarried)
-}
-
-func (s *state) tryCarried(d *moneyv1.Decision) (done bool) {
-	switch cmd := CommandOf(d); c := cmd.Change.(type) {
-	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings:
-		w := s.withdrawalOf(d)
-		return w != nil && s.takeCarried(w)
-	case *moneyv1.Command_Convict:
-		// A worker that is missing is banned by the very command that joins it again.
-		if _, err := s.worker(c.Convict.Worker); err != nil {
-			return false
-		}
-		_, _ = s.convict(c.Convict, true) // It is refused only if the ledger has it already.
-	case *moneyv1.Command_Overturn:
-		_, err := s.overturn(c.Overturn)
-		refusal, refused := errors.AsType[*Refusal](err)
-		return !refused || refusal.Reason != Unknown
-	case *moneyv1.Command_Revoke:
-		_, _ = s.revoke(c.Revoke) // It was accepted once, and no state refuses it.
-	default:
-		// A channel or an account that is missing has no key or access to take away.
-		if s.accountConcerned(cmd).isSubjectOf(d) && s.permit(cmd) == nil {
-			_, _ = s.apply(cmd)
-		}
-	}
-	return true
-}
-
-// A carriedWithdrawal is one from an account or from an operator.
-type carriedWithdrawal struct {
-	scope   string
-	request request
-	// id and frozen point into the request and the record.
-	id      *string
-	frozen  *uint64
-	amount  uint64
-	covered bool
-	lock    func()
-}
-
-// withdrawalOf returns nil unless a decision is a withdrawal whose account or operator the ledger has.
-func (s *state) withdrawalOf(d *moneyv1.Decision) *carriedWithdrawal {
-	cmd := CommandOf(d)
-	if r, a := cmd.GetWithdrawFunds(), s.accountConcerned(cmd); r != nil && a.isSubjectOf(d) {
-		return &carriedWithdrawal{
-			scope: a.scope(), request: r, id: &r.RequestId, frozen: &a.Frozen, amount: r.Deposit + r.Reserve,
-			covered: r.Deposit <= a.Deposit && r.Reserve <= a.Reserve, lock: func() { s.lockFunds(a, r.RequestId, r.Deposit, r.Reserve) },
-		}
-	}
-	r := cmd.GetWithdrawEarnings()
-	if o := s.operators[r.GetOperator()]; o != nil && bytes.Equal(o.Key, d.Owner) {
-		return &carriedWithdrawal{
-			scope: o.scope(), request: r, id: &r.RequestId, frozen: &o.Frozen, amount: r.Amount,
-			covered: r.Amount <= o.Balance, lock: func() { s.lockEarnings(o, r.RequestId, r.Amount) },
-		}
-	}
-	return nil
-}
-
-// takeCarried takes a withdrawal whole, unless the ledger has it already.
-func (s *state) takeCarried(w *carriedWithdrawal) (done bool) {
-	mark := fingerprint(w.request)
-	if earlier := withID(s.transfers[string(outward)+w.scope], mark); earlier != nil && !bytes.Equal(earlier, mark) {
-		// Two branches gave one id to different withdrawals, and each may have been paid.
-		*w.id = fmt.Sprintf("%.100s/%x", *w.id, mark[half:half+4])
-	}
-	err := s.transfer(nil, outward, w.scope, w.request, func() error {
-		if !w.covered {
-			return checkNotFrozen(w.scope, w.amount)
-		}
-		w.lock()
-		return nil
-	})
-	if err != nil {
-		*w.frozen = min(*w.frozen+w.amount, maxFunded)
-	}
-	return err == nil
-}
-
-func checkNotFrozen(scope string, frozen uint64) error {
-	if frozen == 0 {
-		return nil
-	}
-	return Refuse(Unmet, "%s is frozen until its funds cover the %d that it withdrew before the ledger was restored; "+
-		"the restore has lost a funding or some prizes, so ask the network's staff to fund it", scope, frozen)
+func waitsInVersion6(cmd *moneyv1.Command) bool {
+	return cmd.GetWithdrawFunds() != nil || cmd.GetWithdrawEarnings() != nil || cmd.GetConvict() != nil || cmd.GetOverturn() != nil
 }
 
 // Waiting returns the carried decisions that the ledger could not make yet.
@@ -238,4 +72,130 @@ func (m *Machine) Waiting() []*moneyv1.Decision {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return slices.Clone(m.recovery.Waiting)
+}
+
+// retryCarried follows a command, which may have entered a lost record again.
+func (s *state) retryCarried() { s.retryWaiting(true) }
+
+// retryWaiting makes the waiting decisions that can now be made, and freezes the funds of each withdrawal that cannot.
+func (s *state) retryWaiting(byName bool) {
+	for _, d := range s.recovery.Waiting {
+		if w := s.withdrawalOf(d); w != nil {
+			*w.frozen = 0
+		}
+	}
+	s.recovery.Waiting = slices.DeleteFunc(s.recovery.Waiting, func(d *moneyv1.Decision) bool {
+		result := s.tryCarried(d, byName)
+		return result != Waits && (byName || result != Namesake) // The restore may yet free the name.
+	})
+}
+
+// tryCarried with byName lets a suspension or a turn to private fall on whatever has its subject's name.
+func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
+	switch cmd := CommandOf(d); c := cmd.Change.(type) {
+	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings:
+		return s.carryWithdrawal(s.withdrawalOf(d))
+	case *moneyv1.Command_UpdateFund:
+		return s.carryFundWithdrawal(d)
+	case *moneyv1.Command_Convict:
+		return s.carryConviction(c.Convict)
+	case *moneyv1.Command_Overturn:
+		return s.carryOverturn(c.Overturn)
+	case *moneyv1.Command_RetireWorker:
+		return s.carryRetirement(c.RetireWorker)
+	case *moneyv1.Command_Revoke:
+		return resultOf(s.revoke(c.Revoke))
+	case *moneyv1.Command_CreateAccount:
+		return s.carryAccount(c.CreateAccount)
+	case *moneyv1.Command_UpdateAccount:
+		return s.carryAccountUpdate(cmd, s.presence(d, cmd), byName)
+	case *moneyv1.Command_RevokeSigningKey:
+		return s.carryKeyRevocation(c.RevokeSigningKey, s.presence(d, cmd))
+	case *moneyv1.Command_CreateChannel:
+		return s.carryChannel(cmd, s.presence(d, cmd))
+	case *moneyv1.Command_UpdateChannel:
+		return s.carryChannelUpdate(d, cmd, byName)
+	}
+	return NotCarried
+}
+
+func resultOf(_ proto.Message, err error) CarryResult {
+	if err != nil {
+		return NotCarried
+	}
+	return Carried
+}
+
+// restorer is the caller of carried changes.
+var restorer = &moneyv1.Caller{Admin: true}
+
+// carriedID returns a request id that has not been used. The clauses of one decision have the same.
+func (s *state) carriedID() string { return fmt.Sprint("carried at ", s.feed.version) }
+
+func (s *state) carryConviction(c *pb.Conviction) CarryResult {
+	if _, err := s.worker(c.Worker); err != nil {
+		return Waits // It is banned by the very command that joins it again.
+	}
+	if _, err := s.convict(c, true); err != nil {
+		return Superseded // It was overturned, or the ban is for good already.
+	}
+	return Carried
+}
+
+func (s *state) carryOverturn(r *pb.OverturnRequest) CarryResult {
+	c, err := s.overturn(r)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Unknown {
+		return Waits
+	}
+	return resultOf(c, err)
+}
+
+func (s *state) carryRetirement(r *pb.RetireWorkerRequest) CarryResult {
+	w, err := s.worker(r.Worker)
+	if err != nil {
+		return Carried // Only its operator can join it.
+	}
+	if s.retire(w) != nil {
+		s.retireOnAcquittal(w)
+	}
+	return Carried
+}
+
+func (s *state) retireOnAcquittal(w *worker) {
+	if convict := s.convicts[string(w.Key)]; convict != nil {
+		convict.Standing = pb.Worker_STANDING_RETIRED
+	}
+}
+
+func (s *state) carryAccount(r *pb.CreateAccountRequest) CarryResult {
+	a := s.accounts[r.Name]
+	switch {
+	case a == nil:
+		return resultOf(s.createAccount(r))
+	case isOwner(FirstOwner(a.Account), a.Nonce, &moneyv1.Decision{Owner: r.Owner, Nonce: r.Nonce}):
+		return Carried
+	}
+	return Namesake
+}
+
+func (s *state) carryAccountUpdate(cmd *moneyv1.Command, subject Presence, byName bool) CarryResult {
+	r := cmd.GetUpdateAccount()
+	switch {
+	case subject == Missing:
+		return Waits
+	case subject == NameTaken && (!byName || !r.GetSuspended()):
+		return Namesake
+	}
+	r.RequestId = s.carriedID()
+	return resultOf(s.updateAccount(cmd.Caller, r))
+}
+
+func (s *state) carryKeyRevocation(r *pb.RevokeSigningKeyRequest, subject Presence) CarryResult {
+	if subject == NameTaken {
+		return Namesake
+	}
+	if r.RequestId = s.carriedID(); subject == Present {
+		_, _ = s.revokeSigningKey(restorer, r) // It is refused if the ledger lacks the key, and no key can be made twice.
+	}
+	return Carried
 }

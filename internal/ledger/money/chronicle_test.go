@@ -28,8 +28,10 @@ var sagas = flag.Uint64("sagas", 40, "how many seeds of work, losses and restore
 // A chronicle plays a saga by the dice. It keeps its own tree of every state that the ledger has had, and of where each entry was written.
 type chronicle struct {
 	*saga
-	dice  *rand.Rand
-	books []*ticket.Book
+	// changesAccess adds keys, owners, policies and namesakes to its work.
+	changesAccess bool
+	dice          *rand.Rand
+	books         []*ticket.Book
 	// steps is by hash. at is the ledger's present one.
 	steps map[string]*step
 	at    *step
@@ -41,6 +43,8 @@ type chronicle struct {
 	tally map[string]int
 	// fundedAtFirst came before the first step.
 	fundedAtFirst uint64
+	// reachedChannels are those of the last replay's end.
+	reachedChannels []*pb.Channel
 }
 
 // A step is an entry, and the state after it.
@@ -52,6 +56,9 @@ type step struct {
 	// accepted is set if the entry was a decision, with the owner that its account or operator had.
 	accepted *moneyv1.Command
 	owner    []byte
+	// channel is the one that it created or changed, and replacedKey the stream key or the owner's key that it replaced.
+	channel     *pb.Channel
+	replacedKey []byte
 	// carried has the steps that a restore has left out.
 	carried []*step
 	copies  []place
@@ -85,8 +92,16 @@ func (c *chronicle) listen() {
 		}
 		c.steps[string(after.Mark.Hash)], c.at = next, next
 	}
-	c.applied = func([]byte, money.Result) {
+	streamKeys := map[string][]byte{}
+	c.applied = func(_ []byte, result money.Result) {
 		c.settle()
+		if channel, ok := result.Reply.(*pb.Channel); ok {
+			c.at.channel, c.at.replacedKey = channel, streamKeys[channel.Name]
+		} else if len(c.at.accepted.GetUpdateAccount().GetNewOwner()) > 0 {
+			former := result.Reply.(*pb.Account).FormerOwners
+			c.at.replacedKey = former[len(former)-1].Key
+		}
+		c.m.EachAccess(func(channel *pb.Channel, _ uint64) { streamKeys[channel.Name] = channel.StreamKeyHash })
 		c.at.state = proof.Sum(c.m.Snapshot())
 		for _, path := range c.files(".entries") {
 			if info, _ := c.fs.Stat(path); info.Size() > c.sizes[path] {
@@ -114,7 +129,7 @@ func (c *chronicle) setting() (*moneyv1.Caller, proto.Message) {
 	case 0:
 		return admin, &pb.UpdateChannelRequest{RequestId: c.id(), Name: channel, Suspended: new(pick(c.dice, true, false))}
 	case 1:
-		return as(account), &pb.SetRateCapRequest{RequestId: c.id(), Account: account, RateCap: pick[uint32](c.dice, 100, 200)}
+		return c.ownerOf(account), &pb.SetRateCapRequest{RequestId: c.id(), Account: account, RateCap: pick[uint32](c.dice, 100, 200)}
 	case 2:
 		return admin, &pb.UpdateAccountRequest{RequestId: c.id(), Account: account, Suspended: new(pick(c.dice, true, false))}
 	case 3:
@@ -156,7 +171,7 @@ func (c *chronicle) work() {
 		c.advance(1 + dice.Uint64N(8))
 	case n == 13:
 		a := c.account(account)
-		c.do(as(account), &pb.WithdrawFundsRequest{RequestId: c.id(), Account: account, Deposit: a.Deposit / pick[uint64](dice, 1, 5), Reserve: a.Reserve / 2})
+		c.do(c.ownerOf(account), &pb.WithdrawFundsRequest{RequestId: c.id(), Account: account, Deposit: a.Deposit / pick[uint64](dice, 1, 5), Reserve: a.Reserve / 2})
 	case n == 14:
 		c.do(as("op"), &pb.WithdrawEarningsRequest{RequestId: c.id(), Operator: "op", Amount: c.operator("op").Balance})
 	case n == 15:
@@ -170,10 +185,10 @@ func (c *chronicle) work() {
 			c.do(admin, &pb.OverturnRequest{Id: pick(dice, all...).Id})
 		}
 	case n == 19:
-		c.do(as(account), &pb.Channel{Name: channel, Account: account, StreamKeyHash: key(c.id())})
+		c.do(c.ownerOf(account), &pb.Channel{Name: channel, Account: account, StreamKeyHash: key(c.id())})
 	case n == 20:
 		settings := &pb.ChannelSettings{MaxKbps: new(pick[uint32](dice, 0, 3000, 5000)), CheckPercent: new(pick[uint32](dice, 5, 100))}
-		c.do(pick(dice, admin, as(account)), &pb.UpdateChannelRequest{RequestId: c.id(), Name: channel, Settings: settings, Delete: dice.IntN(3) == 0})
+		c.do(pick(dice, admin, c.ownerOf(account)), &pb.UpdateChannelRequest{RequestId: c.id(), Name: channel, Settings: settings, Delete: dice.IntN(3) == 0})
 	case n == 21:
 		engine := pick(dice, "a", "b", "c")
 		c.do(admin, pick[proto.Message](dice, &pb.ApproveEngineRequest{RequestId: c.id(), Id: engine}, &pb.RetireEngineRequest{RequestId: c.id(), Id: engine}))
@@ -183,7 +198,7 @@ func (c *chronicle) work() {
 	case n == 23: // Another branch may have given the name to somebody else.
 		c.do(admin, &pb.CreateAccountRequest{Name: "late", Owner: key(c.id())})
 		c.do(admin, &pb.FundAccountRequest{RequestId: c.id(), Account: "late", Deposit: 1000})
-		c.do(&moneyv1.Caller{Key: c.account("late").Owner}, &pb.WithdrawFundsRequest{RequestId: pick(dice, "a", "b", "c"), Account: "late", Deposit: pick[uint64](dice, 10, 20)})
+		c.do(c.ownerOf("late"), &pb.WithdrawFundsRequest{RequestId: pick(dice, "a", "b", "c"), Account: "late", Deposit: pick[uint64](dice, 10, 20)})
 	case n == 24 && dice.IntN(3) == 0:
 		c.unixMs += pick[int64](dice, 8, -8, 100, -100) * 3_600_000
 	default:
@@ -263,6 +278,7 @@ func (c *chronicle) disaster() {
 	require.Greater(c, c.inspect().RestoredUnixMs, newest, "broadcast numbers go back")
 	c.checkBans(restored.carried)
 	c.checkMoney()
+	c.checkReport(out, c.reachedChannels, restored.carried)
 }
 
 // replayAny chooses an end by the dice, if it is asked to. It requires the state there to be the one that the ledger had.
@@ -271,6 +287,8 @@ func (c *chronicle) replayAny(folders []string) (out *restore.Outcome, reached *
 		reached = c.steps[string(m.History().Mark.Hash)]
 		require.NotNil(c, reached, "the ledger never had this hash")
 		require.Equal(c, reached.state, proof.Sum(m.Snapshot()), "the ledger never had this state")
+		c.reachedChannels = nil
+		m.EachAccess(func(channel *pb.Channel, _ uint64) { c.reachedChannels = append(c.reachedChannels, channel) })
 	}}
 	out, err := restore.Run(request)
 	if stopped, ok := errors.AsType[*restore.Stopped](err); ok {
@@ -322,6 +340,8 @@ func (c *chronicle) checkMoney() {
 			withdrawals[transfer{r.Account + string(s.owner), r.RequestId, [2]uint64{r.Deposit, r.Reserve}}] = true
 		} else if r := s.accepted.GetWithdrawEarnings(); r != nil {
 			withdrawals[transfer{r.Operator + string(s.owner), r.RequestId, [2]uint64{r.Amount}}] = true
+		} else if r := s.accepted.GetUpdateFund(); r != nil {
+			withdrawals[transfer{"the fund", r.RequestId, [2]uint64{r.Withdraw}}] = true
 		}
 	}
 	taken := map[string]uint64{}
@@ -331,12 +351,16 @@ func (c *chronicle) checkMoney() {
 	var funded uint64
 	for s := c.at; s != nil; s = s.parent {
 		r := s.accepted.GetFundAccount()
-		funded += r.GetDeposit() + r.GetReserve() + s.accepted.GetFundOperator().GetAmount()
+		funded += r.GetDeposit() + r.GetReserve() + s.accepted.GetFundOperator().GetAmount() + s.accepted.GetUpdateFund().GetAdd()
 	}
 	all := c.inspect()
-	held := all.Burnt + all.Fund.Balance
+	for _, d := range c.m.Waiting() {
+		taken["the fund"] -= money.CommandOf(d).GetUpdateFund().GetWithdraw()
+	}
+	require.Equal(c, taken["the fund"], all.Fund.Withdrawn, "the withdrawals from the fund")
+	held := all.Burnt + all.Fund.Balance + all.Fund.Withdrawn
 	for _, a := range all.Accounts {
-		require.Equal(c, taken[a.Name+string(a.Owner)], a.Withdrawn+a.Unlocking+a.Frozen, "the withdrawals of %s", a.Name)
+		require.Equal(c, taken[a.Name+string(money.FirstOwner(a))], a.Withdrawn+a.Unlocking+a.Frozen, "the withdrawals of %s", a.Name)
 		held += a.Deposit + a.Reserve + a.Escrow + a.Unlocking + a.Withdrawn
 		c.tally["frozen"] += int(min(a.Frozen, 1))
 	}
@@ -350,12 +374,17 @@ func (c *chronicle) checkMoney() {
 	require.Equal(c, []uint64{all.Funded, all.Funded}, []uint64{held, funded + c.fundedAtFirst}, "money was made or lost")
 }
 
-func TestRestoresReachTheStateOfTheirHashAndPayNothingTwice(t *testing.T) {
+func TestRestoresReachTheStateOfTheirHashAndPayNothingTwice(t *testing.T) { playChronicles(t, false) }
+
+func TestWhatRestoresReportHoldsAndNobodyGetsBackIn(t *testing.T) { playChronicles(t, true) }
+
+func playChronicles(t *testing.T, changesAccess bool) {
 	tally := map[string]int{}
 	for seed := range *sagas {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inSaga(t, func(s *saga) {
 				c := &chronicle{saga: s, dice: rand.New(rand.NewPCG(seed, 0)), steps: map[string]*step{}, sizes: map[string]int64{}, ruined: map[string][]int64{}, tally: tally}
+				c.changesAccess = changesAccess
 				c.play()
 			})
 		})
@@ -383,6 +412,8 @@ func (c *chronicle) play() {
 			c.leadership = c.dice.Uint64()
 		case n < 20:
 			c.release()
+		case c.changesAccess && n < 65:
+			c.changeAccess()
 		default:
 			c.work()
 		}

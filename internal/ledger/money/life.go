@@ -55,6 +55,32 @@ func (s *state) resume(entropy []byte) {
 		l.Earlier, l.Present = s.lives(), &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
 		return
 	}
+	s.recovery.PlaylistsLeap = s.since(version7)
 	date := s.dateAfter(max(Name(l.Present), s.recovery.NewestLife), entropy)
 	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date}, false)
+}
+
+// Dates are a ledger's, in Unix ms.
+type Dates struct {
+	// Restored is 0 for one that never was. Newest is the latest that it knows of.
+	Founded, Restored, Newest uint64
+	// Settled is false before the founding, and between a restore and the draw that dates it.
+	Settled bool
+	// PlaylistsLeap is as in a Recovery.
+	PlaylistsLeap bool
+}
+
+// Dates is cheap. A ledger from before lives had names counts as founded when it got its first.
+func (m *Machine) Dates() Dates {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	l := m.lineage
+	founded := Name(l.Present)
+	for _, life := range l.Earlier {
+		founded = min(founded, cmp.Or(Name(life), founded))
+	}
+	return Dates{
+		Founded: uint64(founded), Restored: restoreEpochOf(l.Present), Newest: uint64(max(Name(l.Present), m.recovery.NewestLife)),
+		Settled: m.rules != nil && !l.Resuming, PlaylistsLeap: m.recovery.PlaylistsLeap,
+	}
 }

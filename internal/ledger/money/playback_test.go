@@ -95,15 +95,14 @@ func TestARestoreCarriesOverATurnToPrivateAndARevocation(t *testing.T) {
 		require.NoError(t, w.do(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("1")}).Err)
 		id = w.do(as("acme"), w.keyRequest()).Reply.(*pb.SigningKey).Id
 	}
-	replay := &moneyv1.Replay{}
+	require.NoError(t, restored.do(nil, &moneyv1.Restore{Replay: &moneyv1.Replay{}}).Err)
 	for _, change := range []proto.Message{lost.settingsUpdate(private), &pb.RevokeSigningKeyRequest{RequestId: lost.id(), Account: "acme", Id: id}} {
 		decision := lost.do(as("acme"), change).Decision
 		decision.Command = money.Encode(command(as("acme"), change))
-		carried, whole := money.Carried(decision)
-		require.True(t, whole)
-		replay.Carried = append(replay.Carried, carried)
+		clauses := money.ClausesOf(decision)
+		require.Len(t, clauses, 1)
+		require.Equal(t, money.Carried, restored.m.Carry(clauses[0].Decision))
 	}
-	require.NoError(t, restored.do(nil, &moneyv1.Restore{Replay: replay}).Err)
 	restored.advance(1)
 	require.True(t, restored.m.Stats().Paused)
 	private := map[string]bool{}

@@ -89,10 +89,10 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 	switch c := m.channels[r.Channel]; {
 	case c == nil || c.Account != r.Account:
 	case c.CreationId == r.CreationId && !c.Deleted:
-		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.paused() {
+		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
-	case m.hasHadCreation(c, r.CreationId) && !m.paused():
+	case m.hasHadCreation(c, r.CreationId) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}
 	return retention
@@ -100,10 +100,5 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 
 // hasHadCreation reports whether a channel of this name ever had that id. One from before version 6 had 0.
 func (s *state) hasHadCreation(c *pb.Channel, id uint64) bool {
-	for keyHash := range slices.Chunk(s.requests[creationsOf(c)], len(proof.Hash{})) {
-		if creationID(keyHash) == id {
-			return true
-		}
-	}
-	return id == 0
+	return id == 0 || slices.Contains(s.creations(c), id)
 }

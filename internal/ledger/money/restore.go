@@ -42,11 +42,17 @@ func (s *state) restore(replay *moneyv1.Replay) {
 	if replay == nil && l.Resuming {
 		return // The backup is the outcome of a replay, which has done all this.
 	}
-	l.Resuming = false
+	l.Resuming, l.WithdrawalsHeld = false, true
 	s.history.LeftOut = Spans(append(s.history.LeftOut, replay.GetLeftOut()...)).newest()
-	s.carryOver(replay.GetCarried())
-	l.Resuming, l.WithdrawalsHeld = true, true
+	s.retryCarried()
 	r.Paused, r.NewestLife = r.Paused || !replay.GetWhole(), max(r.NewestLife, replay.GetNewestLife())
+	if s.since(version7) {
+		r.NewestLife = max(r.NewestLife, s.roundUnixMs)
+	}
+	if !r.Paused {
+		s.drawSealedRounds() // Stale archives look whole.
+	}
+	l.Resuming = true
 }
 
 func (s *state) release(r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {

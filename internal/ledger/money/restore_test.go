@@ -311,7 +311,7 @@ func TestANamesakeGetsNothingOfALeftOutAccount(t *testing.T) {
 		out := s.restore(s.hash())
 		require.True(t, proto.Equal(want, s.account("sport")), "%v", s.account("sport"))
 		require.Equal(t, key("second"), s.channel("match").StreamKeyHash)
-		require.Len(t, out.Namesakes, 3, "the funding, the channel and the withdrawal")
+		require.Len(t, out.Namesakes, 5, "the account, its funding, its withdrawal, the channel and its key")
 		require.Empty(t, out.Carried)
 	})
 }
@@ -322,7 +322,7 @@ func TestARestoreIsNotTakenForUndoneThoughTheLostLedgersClockWasAhead(t *testing
 		inSaga(t, func(s *saga) {
 			backup, old := s.backup(), s.folders
 			s.unixMs += ahead.Milliseconds()
-			s.createChannel("lost", "first")
+			s.must(admin, &pb.CreateOperatorRequest{Name: "lost", Key: key("lost")})
 			s.advance(1)
 			s.unixMs -= ahead.Milliseconds()
 			s.newDisks()
@@ -337,7 +337,7 @@ func TestARestoreIsNotTakenForUndoneThoughTheLostLedgersClockWasAhead(t *testing
 			}
 			want, all := confirmed(), slices.Concat(old, s.folders)
 			require.Len(t, s.stopped("forks", all...), 2, "no date chooses")
-			require.Len(t, s.restore(s.hash(), all...).EnterAgain, 1, "the channel")
+			require.Len(t, s.restore(s.hash(), all...).EnterAgain, 1, "the operator")
 			require.EqualValues(t, 3_000_700, s.account("acme").Deposit, "the restore passed over what the restored ledger had confirmed")
 			require.Equal(t, want, confirmed())
 			require.Empty(t, s.restore("", all...).EnterAgain, "staff are asked once")

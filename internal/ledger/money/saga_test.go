@@ -41,6 +41,8 @@ type saga struct {
 	noBackups atomic.Bool
 	// heard, if set, is given each entry that the ledger applies.
 	heard func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment)
+	// started has the nodes archive that a channel has begun a broadcast.
+	started func(channel string)
 	// paid is what staff's bank has sent, once for each id.
 	paid map[string]uint64
 }
@@ -99,6 +101,7 @@ func (s *saga) run(m *money.Machine) {
 			}
 		},
 	})
+	s.started = nodes[0].AppendStarted
 	s.m, s.leadership, s.stop = m, s.random.Uint64(), func() { cancel(); running.Wait() }
 }
 

@@ -44,6 +44,7 @@ type Client struct {
 	Wall func() time.Time
 
 	network      *identity.Network
+	joined       restoreEpoch
 	id           *identity.Identity
 	clock        uint64
 	born         time.Time

@@ -35,6 +35,8 @@ type cluster struct {
 	network *identity.Network
 	hosts   []*host
 	load    atomic.Int64
+	// restore is what nodes learn from the money group when they start.
+	restore Restore
 
 	mu       sync.Mutex
 	isolated *host
@@ -114,6 +116,8 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
+	restore := h.cluster.restore
+	server.LastRestore = func() *Restore { return &restore }
 	server.rounds.extra.Store(h.cluster.load.Load())
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 2)
@@ -199,6 +203,7 @@ func (c *cluster) client(name string, lag *atomic.Int64, ledgers ...string) (cli
 	network := *c.network
 	network.Ledgers = ledgers
 	client = NewClient(&network, identity.Issue(c.signer, proof.RoleGateway, name))
+	client.Join(c.restore.Epoch)
 	client.Lag = func(time.Time) time.Duration { return time.Duration(lag.Load()) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -34,6 +34,9 @@ func (s *Server) Feed(channel string, next proof.Position) playlist.Feed {
 	g := s.groups[groupOf(channel, len(s.groups))]
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if !g.mayBeShown() {
+		return playlist.Feed{Now: g.machine.Now()}
+	}
 	return g.machine.Feed(channel, next)
 }
 

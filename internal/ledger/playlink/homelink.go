@@ -21,8 +21,9 @@ const homePatience = 250 * time.Millisecond
 // A homeLink is a gateway's continuing attempt to reach one home.
 type homeLink struct {
 	Gateway
-	node rendezvous.Node
-	stop context.CancelFunc
+	node   rendezvous.Node
+	stop   context.CancelFunc
+	joined restoreEpoch
 
 	mu sync.Mutex
 	// conn is nil until the home has greeted it.
@@ -48,7 +49,7 @@ type fetchResult struct {
 }
 
 func startHomeLink(ctx context.Context, running *sync.WaitGroup, c *Client, g Gateway) *homeLink {
-	l := &homeLink{Gateway: g, node: rendezvous.NodeOf(g.Name), waiting: map[uint64]waitingFetch{}, behind: make([]time.Duration, c.Groups())}
+	l := &homeLink{Gateway: g, joined: c.joined, node: rendezvous.NodeOf(g.Name), waiting: map[uint64]waitingFetch{}, behind: make([]time.Duration, c.Groups())}
 	ctx, l.stop = context.WithCancel(ctx)
 	config := c.id.ClientTLS(c.network.Key, proof.RoleGateway, homeProtocol.Names()...)
 	running.Go(func() {
@@ -122,7 +123,7 @@ func (l *homeLink) fetch(group int, r fetchRequest) (*playlist.Change, error) {
 		return nil, ErrUnavailable
 	}
 	l.lastID++
-	r.ID, l.waiting[l.lastID] = l.lastID, waitingFetch{group, done}
+	r.ID, r.RestoreEpoch, l.waiting[l.lastID] = l.lastID, l.joined, waitingFetch{group, done}
 	_ = l.conn.Send(kindFetch, &r) // A broken link shows when it is read.
 	l.mu.Unlock()
 	fetchesSent.Inc()

@@ -31,7 +31,8 @@ type fetchRequest struct {
 	ID      uint64
 	Channel string
 	// Have is how far the gateway's copy goes. The answer waits until the playlist has all that is behind Reach.
-	Have, Reach playlist.Cursor
+	Have, Reach  playlist.Cursor
+	RestoreEpoch restoreEpoch
 }
 
 func (r *fetchRequest) Fields(c *canon.Codec) {
@@ -39,6 +40,7 @@ func (r *fetchRequest) Fields(c *canon.Codec) {
 	c.String(&r.Channel)
 	cursorFields(c, &r.Have)
 	cursorFields(c, &r.Reach)
+	r.RestoreEpoch.Fields(c)
 }
 
 // A fetchAnswer with no ID is a sign of life.
@@ -169,8 +171,8 @@ func (h *Homes) accept(ctx context.Context, g *guest, frame transport.Frame) err
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.received = r.ID; g.owed >= maxFetches {
-		g.send(r.ID, outcomeOf(errBusy), nil)
+	if g.received = r.ID; g.owed >= maxFetches || r.RestoreEpoch.differsFrom(h.client.joined) {
+		g.send(r.ID, outcomeOf(ErrUnavailable), nil)
 		return nil
 	}
 	if g.owed++; g.owed == 1 {

@@ -39,7 +39,8 @@ type hosted struct {
 	server   *Server
 	id       raft.GroupID
 	proposer *proposer
-	clock    atomic.Uint64
+	// These are the machine's.
+	clock, restoreEpoch atomic.Uint64
 
 	mu            sync.Mutex
 	machine       *playlist.Machine
@@ -59,6 +60,7 @@ func newHosted(s *Server, index int) *hosted {
 // publish shows what the machine's clock says to those who do not hold its lock.
 func (g *hosted) publish() {
 	g.clock.Store(uint64(g.machine.Now()))
+	g.restoreEpoch.Store(g.machine.RestoreEpoch())
 	epoch, elapsed := g.machine.Due()
 	g.proposer.timer.Store(&timer{epoch, elapsed})
 }
@@ -76,6 +78,9 @@ func (g *hosted) Apply(entry []byte) any {
 	}
 	for _, told := range outcome.Told {
 		g.server.Told(told)
+	}
+	for _, channel := range outcome.Started {
+		g.server.Started(channel)
 	}
 	g.publish()
 	return &outcome

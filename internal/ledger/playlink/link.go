@@ -187,6 +187,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	if err := frame.Decode(&b); err != nil {
 		return err
 	}
+	if b.RestoreEpoch.differsFrom(r.client.joined) {
+		return nil // The money group says which of the two is out of date. If the gateway is, it starts afresh.
+	}
 	if err := version.Check(b.ActiveVersion); err != nil {
 		r.client.stop(err)
 		return err

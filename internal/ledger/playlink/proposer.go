@@ -120,7 +120,7 @@ func (p *proposer) schedule() {
 // flush proposes all that is queued, or a tick. An entry that commits proves as much as a read index request
 // does, so read index requests need a round of their own only when there is no entry. No read is answered ahead of a gap that is due.
 func (p *proposer) flush(r *round) {
-	term := leadingTerm(p.server.node.Status(p.id))
+	term := p.server.proposingTerm(p.id)
 	p.mu.Lock()
 	if !p.due {
 		p.mu.Unlock()
@@ -186,6 +186,7 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 	}
 	e.last = now
 	batch := &pb.Batch{Version: p.server.ActiveVersion(), Epoch: e.id, Begins: begins, Elapsed: uint64((now - e.began).Milliseconds()), Commands: commands}
+	batch.Restored = p.server.groups[p.id-1].owedLeap().Proto()
 	date := p.server.calendar.agreed()
 	batch.Hour, batch.UnixMs = uint32(date/time.Hour.Milliseconds()), uint64(date)
 	p.server.clocks.stamp(now, batch)

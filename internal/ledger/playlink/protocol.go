@@ -118,8 +118,9 @@ type heartbeat struct {
 	// Spacing is the least time that the gateway should leave between its writes.
 	Spacing time.Duration
 	// Grace is what this gateway has asked for, or the delays on its link have earned it.
-	Grace  time.Duration
-	Groups []groupStatus
+	Grace        time.Duration
+	Groups       []groupStatus
+	RestoreEpoch restoreEpoch
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
@@ -130,6 +131,7 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Grace)
 	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostGrace)
 	canon.List(c, &b.Groups, maxGroups)
+	b.RestoreEpoch.Fields(c)
 }
 
 // A groupStatus is a node's place in one group.

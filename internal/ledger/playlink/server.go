@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -46,6 +47,10 @@ type Server struct {
 	// Told is given each start and end that the webhook has taken, and after a restart may be given it again. It must be quick.
 	// Set it before any machine is used.
 	Told func(playlist.Told)
+	// Started is given each channel that begins a broadcast, on the same terms.
+	Started func(channel string)
+	// LastRestore returns nil while the node cannot tell. Only Run calls it. Set it before that.
+	LastRestore func() *Restore
 	// ActiveVersion returns the network's, as far as this node knows. Set it before any machine is used.
 	ActiveVersion func() uint32
 	// Wall is this machine's clock. It may be replaced before any machine is used.
@@ -58,6 +63,8 @@ type Server struct {
 	groups       []*hosted
 	writeBatcher *writeBatcher
 	rounds       rounds
+	// restore is what LastRestore last returned.
+	restore atomic.Pointer[Restore]
 
 	mu    sync.Mutex
 	links map[*transport.Conn]*gatewayLink
@@ -69,7 +76,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		Told: func(playlist.Told) {},
+		Told: func(playlist.Told) {}, Started: func(string) {}, LastRestore: func() *Restore { return new(Restore) },
 		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
@@ -138,6 +145,7 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		case <-poll.C:
 		}
+		s.restore.Store(s.LastRestore())
 		b := s.heartbeat()
 		s.mu.Lock()
 		// A follower that seldom asks for echoes cannot tell how long a gateway has been silent.
@@ -145,8 +153,8 @@ func (s *Server) Run(ctx context.Context) error {
 			s.pauses.Interrupt()
 		}
 		s.mu.Unlock()
-		for i, g := range s.groups {
-			g.proposer.poll(b.Groups[i].Term != 0)
+		for _, g := range s.groups {
+			g.proposer.poll(s.proposingTerm(g.id) != 0)
 		}
 		s.writeBatcher.deliver() // A group that cannot commit must not keep the others' answers waiting.
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b groupStatus) bool { return a.Term == b.Term })
@@ -160,7 +168,15 @@ func (s *Server) now() time.Duration { return time.Since(s.born) }
 
 func (s *Server) heartbeat() heartbeat {
 	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), ActiveVersion: s.ActiveVersion(), Groups: make([]groupStatus, len(s.groups))}
+	restore := s.restore.Load()
+	if restore == nil {
+		return b
+	}
+	b.RestoreEpoch = restoreEpoch{true, restore.Epoch}
 	for i, g := range s.groups {
+		if !g.mayBeShown() {
+			continue
+		}
 		status := s.node.Status(g.id)
 		b.Groups[i] = groupStatus{
 			Term: leadingTerm(status), Clock: playlist.Time(g.clock.Load()),

@@ -108,3 +108,8 @@ func (m *Machine) loseBroadcast(ch *channel) {
 
 // mustStartAgain reports whether a channel has had no broadcast since its leap. Its sender was not replaced, and so is not fenced.
 func (m *Machine) mustStartAgain(ch *channel) bool { return ch.broadcast.Number < m.restored.Epoch }
+
+// HasJustLeapt reports whether a channel has shown nothing since a restore made it leap.
+func (v *View) HasJustLeapt() bool {
+	return v.First > 0 && v.Discontinuities == uint64(v.First) && len(v.Removed)+len(v.Entries) == 0
+}

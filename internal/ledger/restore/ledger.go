@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -22,6 +23,8 @@ type ledger struct {
 	network   proof.Key
 	money     *money.Machine
 	playlists *playlink.Server
+	// started has the channels that have begun a broadcast since the backup.
+	started map[string]bool
 }
 
 // reset makes new machines for so many groups.
@@ -56,7 +59,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	if err != nil {
 		return nil, err
 	}
-	l := &ledger{network: network}
+	l := &ledger{network: network, started: map[string]bool{}}
 	for group, m := range l.reset(len(snapshots)) {
 		if err := m.Restore(snapshots[group]); err != nil {
 			return nil, fmt.Errorf("%s: %w", end.Base.Path, err)
@@ -70,12 +73,31 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 		for _, u := range b.Usage {
 			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		}
+		for _, channel := range b.Started {
+			l.started[channel] = true
+		}
 		for _, d := range b.Delivered {
 			delivered.add(playlist.Told{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
 		}
 	})
 	l.catchUp(delivered)
 	return l, err
+}
+
+// preparePlaylists follows all changes to the money group.
+func (l *ledger) preparePlaylists(unixMs int64) {
+	// From this version on, the playlist groups leap when they start.
+	const firstLeapingVersion = 7
+	dates, mustLeap := l.money.Dates(), l.money.ActiveVersion() < firstLeapingVersion
+	l.money.EachAccess(func(c *pb.Channel, _ uint64) {
+		group := l.playlists.MachineOf(c.Name)
+		if group.UpgradeOffline(); l.started[c.Name] && !c.Deleted {
+			group.ReopenOffline(c.Name, money.Renditions(c))
+		}
+		if mustLeap {
+			group.LeapOffline(c.Name, playlist.Restored{Epoch: max(uint64(unixMs), dates.Newest), Founded: dates.Founded})
+		}
+	})
 }
 
 // deliveries has what the webhook has taken: each channel's last start or end, and every conviction.

@@ -57,14 +57,9 @@ type Outcome struct {
 	Replayed uint64 `json:"replayed"`
 	LeftOut  uint64 `json:"left_out"`
 	// Paused says that entries may be missing, so that nothing is broadcast before the release.
-	Paused bool `json:"paused"`
-	// These are the left-out decisions: those that were carried over, those of them that wait, and those that staff must enter again.
-	Carried    []string `json:"carried"`
-	Waiting    []string `json:"waiting"`
-	EnterAgain []string `json:"enter_again"`
-	// Namesakes are about an account or an operator whose name is somebody else's in the restored ledger.
-	Namesakes []string `json:"namesakes"`
-	Warnings  []string `json:"warnings"`
+	Paused   bool     `json:"paused"`
+	Warnings []string `json:"warnings"`
+	Report
 }
 
 // Stopped is the error of a restore that would have to leave something out, and was not told where to end.
@@ -123,15 +118,10 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
-	out := newOutcome(describe(end), append(warnings, doubts(set, end, left)...))
+	out := &Outcome{End: describe(end), Warnings: append(warnings, doubts(set, end, left)...)}
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
-	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestLife(), LeftOut: left.Entries}
-	for _, d := range left.Decisions {
-		if !isOutdated(d, set, history) {
-			out.sort(ledger, found, d.Decision)
-		}
-	}
-	return out, out.finish(ledger, found)
+	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestDate(), LeftOut: left.Entries}
+	return out, out.finish(ledger, found, leftOutOf(set, end, history, left.Decisions))
 }
 
 // doubts says why the files may lack entries that the ledger had confirmed.
@@ -147,10 +137,6 @@ func doubts(set *archive.Set, end *archive.End, left archive.LeftOut) (all []str
 			"check your own records for withdrawals and bans", hole.First, hole.Last))
 	}
 	return all
-}
-
-func newOutcome(end End, warnings []string) *Outcome {
-	return &Outcome{End: end, Warnings: warnings, Carried: []string{}, Waiting: []string{}, EnterAgain: []string{}, Namesakes: []string{}}
 }
 
 // choose returns the end that staff have named, or else the only one.
@@ -190,60 +176,15 @@ func describeAll(ends []*archive.End) []End {
 	return all
 }
 
-// isOutdated reports whether a left-out decision sets a key in whose place the ledger has a later one.
-func isOutdated(d archive.Decided, set *archive.Set, history *moneyv1.History) bool {
-	cmd := money.CommandOf(d.Decision)
-	// These are never outdated: the first is only listed, and the others also shut somebody out.
-	if cmd.GetCreateChannel() != nil || cmd.GetUpdateChannel().GetSuspended() || cmd.GetUpdateChannel().GetDelete() {
-		return false
-	}
-	key := keySetBy(cmd)
-	return key != "" && slices.ContainsFunc(set.DecidedLater(history, d.Mark), func(later archive.Decided) bool {
-		return keySetBy(money.CommandOf(later.Decision)) == key
-	})
-}
-
-// keySetBy names the stream key or the owner's key that a command sets, if it does.
-func keySetBy(cmd *moneyv1.Command) string {
-	switch {
-	case cmd.GetCreateChannel() != nil:
-		return "channel " + cmd.GetCreateChannel().Name
-	case len(cmd.GetUpdateChannel().GetStreamKeyHash()) > 0:
-		return "channel " + cmd.GetUpdateChannel().Name
-	case len(cmd.GetUpdateAccount().GetNewOwner()) > 0:
-		return "account " + cmd.GetUpdateAccount().Account
-	}
-	return ""
-}
-
-// sort lists a left-out decision, and adds to found whatever of it is carried over.
-func (o *Outcome) sort(l *ledger, found *moneyv1.Replay, d *moneyv1.Decision) {
-	part, whole := money.Carried(d)
-	if part != nil {
-		found.Carried = append(found.Carried, part)
-	}
-	if l.money.HasNamesake(d) {
-		o.Namesakes = append(o.Namesakes, money.Describe(money.CommandOf(d)))
-		return
-	}
-	if part != nil {
-		o.Carried = append(o.Carried, money.Describe(money.CommandOf(part)))
-	}
-	if !whole {
-		o.EnterAgain = append(o.EnterAgain, money.Describe(money.CommandOf(d)))
-	}
-}
-
 // finish applies the restore itself, which begins a new branch of the ledger's history.
-func (o *Outcome) finish(l *ledger, found *moneyv1.Replay) (err error) {
+func (o *Outcome) finish(l *ledger, found *moneyv1.Replay, decisions []leftOut) (err error) {
 	cmd := &moneyv1.Command{Version: l.money.ActiveVersion(), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
 	cmd.Change = &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}
 	if err := l.money.Apply(money.Encode(cmd)).(money.Result).Err; err != nil {
 		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
 	}
-	for _, d := range l.money.Waiting() {
-		o.Waiting = append(o.Waiting, money.Describe(money.CommandOf(d)))
-	}
+	o.Report = carryOver(l.money, decisions)
+	l.preparePlaylists(cmd.UnixMs)
 	o.Paused = l.money.Stats().Paused
 	// No segment may be listed as public before a ledger node has told the playlist groups otherwise.
 	l.money.EachAccess(func(c *pb.Channel, version uint64) {

@@ -53,18 +53,22 @@ func importChangeLogs(r Request, f *files) (*Outcome, error) {
 		r.Reached(l.money)
 	}
 	l.catchUp(delivered)
-	out := newOutcome(end, warnings)
+	out := &Outcome{End: end, Warnings: warnings}
 	out.Replayed, out.LeftOut = end.Entries, uint64(len(plan.LeftOut))
 	found := &moneyv1.Replay{Whole: len(f.changeLogs) > 0 && len(warnings)+len(plan.LeftOut) == 0}
 	owners := l.owners()
+	var decisions []leftOut
+	var others []string
 	for _, c := range plan.LeftOut {
 		if d := owners.decisionOf(c); d != nil {
-			out.sort(l, found, d)
+			decisions = append(decisions, leftOut{d, noObjection})
 		} else if isEntered(c) {
-			out.EnterAgain = append(out.EnterAgain, changelog.Line(c))
+			others = append(others, changelog.Line(c))
 		}
 	}
-	return out, out.finish(l, found)
+	err = out.finish(l, found, decisions)
+	out.EnterAgain = slices.Insert(out.EnterAgain, 0, others...) // Records come before their fundings.
+	return out, err
 }
 
 func (l *ledger) applyV5(cmd *moneyv1.Command) (proto.Message, error) {

@@ -13,7 +13,7 @@ Restore only to a state that the ledger once had, by giving the same entries to 
 - The money state keeps a count and a running hash of its entries, refused ones too.
 - Every node appends its entries to an archive, in encrypted frames. A frame names the state that it follows, so it can be used without the rest of its file.
 - `ledger restore` works offline. It follows the hashes back from an end to a backup, replays, checks the hash, and writes an ordinary backup.
-- At a hole or a fork it stops, and staff choose. What is left out is listed. Withdrawals, convictions and whatever shuts somebody out are carried over.
+- At a hole or a fork it stops, and staff choose. What is left out is listed. Withdrawals, convictions and whatever shuts somebody out are [carried over](carrying-decisions-over.md).
 
 ## Options
 
@@ -83,5 +83,5 @@ They are now left out, and withdrawals and bans are carried over. A payout after
 
 - Copies of all archives that are stale look whole. Only the printed time shows it, which is why withdrawals wait for `release`.
 - A withdrawal or a ban that no file has is unknown. The restore names the hole.
-- Playlists go back by up to an hour, so `tombola publish` and encoders must connect again.
+- Playlists come from a backup that is up to an hour old. [Their positions now leap](positions-after-a-restore.md).
 - Prizes in left-out entries are lost. An operator who had withdrawn them is frozen until it has earned that much again, or staff fund it.

@@ -228,7 +228,9 @@ type Decision struct {
 	Owner []byte `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Nonce []byte `protobuf:"bytes,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// If it concerns a channel: the ids of those that have had its name, oldest first, and last its own. Archives of version 6 may lack them.
-	Creations     []uint64 `protobuf:"fixed64,4,rep,packed,name=creations,proto3" json:"creations,omitempty"`
+	Creations []uint64 `protobuf:"fixed64,4,rep,packed,name=creations,proto3" json:"creations,omitempty"`
+	// Likewise: the owner's key, or the hash of the stream key, that it replaced.
+	ReplacedKey   []byte `protobuf:"bytes,5,opt,name=replaced_key,json=replacedKey,proto3" json:"replaced_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,16 +293,21 @@ func (x *Decision) GetCreations() []uint64 {
 	return nil
 }
 
+func (x *Decision) GetReplacedKey() []byte {
+	if x != nil {
+		return x.ReplacedKey
+	}
+	return nil
+}
+
 // A Replay is what `tombola ledger restore` found in the archives.
 type Replay struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They ended at this state, and nothing was left out.
 	Whole bool `protobuf:"varint,1,opt,name=whole,proto3" json:"whole,omitempty"`
-	// The highest name of a Life in any of them.
-	NewestLife int64   `protobuf:"varint,2,opt,name=newest_life,json=newestLife,proto3" json:"newest_life,omitempty"`
-	LeftOut    []*Span `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
-	// What those entries decided that must not be undone, in order.
-	Carried       []*Decision `protobuf:"bytes,4,rep,name=carried,proto3" json:"carried,omitempty"`
+	// The highest date in any of them, such as the name of a Life.
+	NewestLife    int64   `protobuf:"varint,2,opt,name=newest_life,json=newestLife,proto3" json:"newest_life,omitempty"`
+	LeftOut       []*Span `protobuf:"bytes,3,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,13 +359,6 @@ func (x *Replay) GetNewestLife() int64 {
 func (x *Replay) GetLeftOut() []*Span {
 	if x != nil {
 		return x.LeftOut
-	}
-	return nil
-}
-
-func (x *Replay) GetCarried() []*Decision {
-	if x != nil {
-		return x.Carried
 	}
 	return nil
 }
@@ -457,18 +457,18 @@ const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\aHistory\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x120\n" +
 	"\aapplied\x18\x02 \x03(\v2\x16.tombola.money.v1.SpanR\aapplied\x121\n" +
-	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"n\n" +
+	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"\x91\x01\n" +
 	"\bDecision\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x1c\n" +
-	"\tcreations\x18\x04 \x03(\x06R\tcreations\"\xa8\x01\n" +
+	"\tcreations\x18\x04 \x03(\x06R\tcreations\x12!\n" +
+	"\freplaced_key\x18\x05 \x01(\fR\vreplacedKey\"x\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
 	"newestLife\x121\n" +
-	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\x124\n" +
-	"\acarried\x18\x04 \x03(\v2\x1a.tombola.money.v1.DecisionR\acarried\"\xa0\x01\n" +
+	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOutJ\x04\b\x04\x10\x05\"\xa0\x01\n" +
 	"\bRecovery\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
@@ -502,13 +502,12 @@ var file_tombola_money_v1_history_proto_depIdxs = []int32{
 	1, // 1: tombola.money.v1.History.applied:type_name -> tombola.money.v1.Span
 	1, // 2: tombola.money.v1.History.left_out:type_name -> tombola.money.v1.Span
 	1, // 3: tombola.money.v1.Replay.left_out:type_name -> tombola.money.v1.Span
-	3, // 4: tombola.money.v1.Replay.carried:type_name -> tombola.money.v1.Decision
-	3, // 5: tombola.money.v1.Recovery.waiting:type_name -> tombola.money.v1.Decision
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 4: tombola.money.v1.Recovery.waiting:type_name -> tombola.money.v1.Decision
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_history_proto_init() }

@@ -1,0 +1,27 @@
+package peers
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
+	for epoch, taken := range map[string]bool{"7": true, "0": false, "": true} {
+		s := &Search{restoreEpoch: 7, names: func() []string { return []string{"other"} }, budget: rate.NewLimiter(rate.Inf, 1)}
+		s.forward = func(string, *http.Request) (*http.Response, error) {
+			answer := httptest.NewRecorder()
+			answer.Header().Set(epochHeader, epoch)
+			answer.Header().Set(currentHeader, "1")
+			_, err := answer.Write(new(playlist.View).Since(playlist.Cursor{}))
+			return answer.Result(), err
+		}
+		view, _ := s.Seen(t.Context(), "c", playlist.Cursor{})
+		require.Equal(t, taken, view != nil, epoch)
+	}
+}

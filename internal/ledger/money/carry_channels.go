@@ -1,0 +1,125 @@
+package money
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// nobodysKey is a hash of which no stream key is known.
+func nobodysKey() []byte { return make([]byte, len(proof.Hash{})) }
+
+// Keyless names the channels to which a restore has given a stream key that nobody holds.
+func (m *Machine) Keyless() (names []string) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, name := range keys(m.channels) {
+		if c := m.channels[name]; !c.Deleted && bytes.Equal(c.StreamKeyHash, nobodysKey()) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// isShutOut reports whether a caller is a former owner or a revoked admin. It may be a thief, so no key that it chose may work.
+func (s *state) isShutOut(caller *moneyv1.Caller, a *account) bool {
+	if caller.GetAdmin() {
+		return caller.Holder != nil && s.revoked[holderOf(caller.Holder)] != nil
+	}
+	wasOwner := slices.ContainsFunc(a.FormerOwners, func(o *pb.FormerOwner) bool { return bytes.Equal(o.Key, caller.GetKey()) })
+	return wasOwner && !bytes.Equal(a.Owner, caller.GetKey())
+}
+
+// carryChannel creates the very channel, whose id its recordings are filed under.
+func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult {
+	c := cmd.GetCreateChannel()
+	a, old := s.accounts[c.Account], s.channels[c.Name]
+	switch {
+	case subject == Present:
+		return Carried
+	case subject == Deleted:
+		return Superseded
+	case subject != Missing, old != nil && old.Account != c.Account:
+		return Namesake
+	case a == nil:
+		return Waits
+	case a.Deleted:
+		return Superseded
+	}
+	_, err := s.createChannel(cmd.Caller, proto.CloneOf(c))
+	if err != nil { // The limits that allowed it may be lost.
+		_, err = s.createChannel(nil, withoutCaps(c))
+	}
+	if err == nil && s.isShutOut(cmd.Caller, a) {
+		return s.changeCarried(&pb.UpdateChannelRequest{Name: c.Name, StreamKeyHash: nobodysKey()})
+	}
+	return resultOf(nil, err)
+}
+
+func withoutCaps(c *pb.Channel) *pb.Channel {
+	if s := c.Settings; s != nil {
+		s.MaxPixels, s.MaxFrameRate, s.MaxKbps, s.Priority = nil, nil, nil, nil
+	}
+	return c
+}
+
+func (s *state) changeCarried(r *pb.UpdateChannelRequest) CarryResult {
+	r.RequestId = s.carriedID()
+	return resultOf(s.updateChannel(restorer, r))
+}
+
+func (s *state) carryChannelUpdate(d *moneyv1.Decision, cmd *moneyv1.Command, byName bool) CarryResult {
+	r := cmd.GetUpdateChannel()
+	c, subject := s.channels[r.Name], s.presence(d, cmd)
+	switch {
+	case c == nil:
+		return Waits
+	case r.GetSuspended() && (byName || s.ownerPresence(d, cmd) == Present):
+		return s.changeCarried(r)
+	case r.Settings.GetPrivate() && !c.Deleted && (byName || subject == Unidentified):
+		return s.changeCarried(r)
+	}
+	switch subject {
+	case Present:
+		return s.carryOntoSubject(cmd, c)
+	case Unidentified:
+		return s.carryOntoUnidentified(r, c)
+	case Missing:
+		return Waits
+	case Deleted:
+		return Superseded
+	default:
+		return Namesake
+	}
+}
+
+func (s *state) carryOntoSubject(cmd *moneyv1.Command, c *pb.Channel) CarryResult {
+	r := cmd.GetUpdateChannel()
+	if shortensRetention(r, c) {
+		return NotCarried
+	}
+	if len(r.StreamKeyHash) > 0 && s.isShutOut(cmd.Caller, s.accounts[c.Account]) {
+		r.StreamKeyHash = nobodysKey()
+	}
+	return s.changeCarried(r)
+}
+
+// carryOntoUnidentified does nothing that cannot be undone. Whichever channel was meant, the ledger's key for the name was given up.
+func (s *state) carryOntoUnidentified(r *pb.UpdateChannelRequest, c *pb.Channel) CarryResult {
+	if r.Delete || len(r.StreamKeyHash) > 0 {
+		s.changeCarried(&pb.UpdateChannelRequest{Name: r.Name, StreamKeyHash: nobodysKey()})
+	} else if !shortensRetention(r, c) {
+		return s.changeCarried(r)
+	}
+	return Doubtful
+}
+
+func shortensRetention(r *pb.UpdateChannelRequest, c *pb.Channel) bool {
+	asked, has := r.Settings.GetRecording().GetRetentionDays(), c.Settings.GetRecording().GetRetentionDays()
+	return asked > 0 && (has == 0 || asked < has)
+}
