@@ -69,6 +69,9 @@ func (w *worker) idleCause() string {
 	if cause := cmp.Or(t.standing, t.engine); cause != "" || time.Since(t.workedAt) < idleAfter {
 		return cause
 	}
+	if len(w.links) > 0 && t.noLedger {
+		return "it cannot reach the ledger, though it reaches its gateways; if they cannot either, they have no jobs, so tell the network's staff"
+	}
 	if len(w.links) > 0 {
 		return w.marketCause()
 	}
