@@ -423,6 +423,8 @@ type Account struct {
 	Unapproved uint64 `protobuf:"varint,63,opt,name=unapproved,proto3" json:"unapproved,omitempty"`
 	// The part of owed that the reserve paid, and so gets back.
 	OwedToReserve uint64 `protobuf:"varint,64,opt,name=owed_to_reserve,json=owedToReserve,proto3" json:"owed_to_reserve,omitempty"`
+	// Since version 7: the part of that which waits for approval.
+	UnapprovedToReserve uint64 `protobuf:"varint,91,opt,name=unapproved_to_reserve,json=unapprovedToReserve,proto3" json:"unapproved_to_reserve,omitempty"`
 	// The refunds that needed no approval, which the fund's limits bound.
 	ApprovedByLimits uint64 `protobuf:"varint,65,opt,name=approved_by_limits,json=approvedByLimits,proto3" json:"approved_by_limits,omitempty"`
 	// Its refunds need no approval.
@@ -631,6 +633,13 @@ func (x *Account) GetUnapproved() uint64 {
 func (x *Account) GetOwedToReserve() uint64 {
 	if x != nil {
 		return x.OwedToReserve
+	}
+	return 0
+}
+
+func (x *Account) GetUnapprovedToReserve() uint64 {
+	if x != nil {
+		return x.UnapprovedToReserve
 	}
 	return 0
 }
@@ -2475,7 +2484,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xce\a\n" +
+	"holdRounds\"\x82\b\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2502,7 +2511,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"unapproved\x18? \x01(\x04R\n" +
 	"unapproved\x12&\n" +
-	"\x0fowed_to_reserve\x18@ \x01(\x04R\rowedToReserve\x12,\n" +
+	"\x0fowed_to_reserve\x18@ \x01(\x04R\rowedToReserve\x122\n" +
+	"\x15unapproved_to_reserve\x18[ \x01(\x04R\x13unapprovedToReserve\x12,\n" +
 	"\x12approved_by_limits\x18A \x01(\x04R\x10approvedByLimits\x12\x18\n" +
 	"\atrusted\x18B \x01(\bR\atrusted\x12\x1a\n" +
 	"\badvanced\x18C \x01(\x04R\badvanced\x12!\n" +

@@ -19,10 +19,25 @@ import (
 // fundPayer stands for the network's fund where an account's name is expected. No account has an empty name.
 const fundPayer = ""
 
-// ChargeRounds is how long after its payment a prize waits for its charge. The book is remembered at least that long.
+// leastChargeWait allows for a segment, which may take 6 s to be listed.
+const leastChargeWait = 10 * time.Second
+
+// ChargeRounds is how long after its draw a prize waits for its charge. The book is remembered at least that long.
 func ChargeRounds(r *pb.Rules) uint64 {
-	const least = 10 * time.Second // A segment may take 6 s to be listed.
-	return min(max(r.BookRounds, roundsIn(r, least)), r.ReceiptRounds)
+	return min(max(r.BookRounds, roundsIn(r, leastChargeWait)), r.ReceiptRounds)
+}
+
+// awaitCharge files a prize that has just been paid for its refund. A gateway whose voids held the payment up has had that time for its charges too.
+func (s *state) awaitCharge(b *book) {
+	s.accounts[b.Account].awaitingCharge += b.Prize
+	switch wait := ChargeRounds(s.rules); {
+	case !s.since(version7):
+		s.refile(b, s.round+wait)
+	case s.round >= b.Draw+max(wait, VoidRounds(s.rules)):
+		s.refundPrize(b)
+	default:
+		s.refile(b, max(b.Draw+wait, s.round+min(wait, roundsIn(s.rules, leastChargeWait))))
+	}
 }
 
 func (b *book) awaitsCharge() bool {

@@ -130,11 +130,18 @@ func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest
 		s.fund.Owed -= r.Deny
 		a.Denied += r.Deny
 		s.fund.Denied += r.Deny
-		a.OwedToReserve = min(a.OwedToReserve, a.Owed)
+		a.denyReserveFirst(r.Deny)
 		s.repay(a)
 		s.advanceForArrears(a, advance)
 		return nil
 	})
+}
+
+// denyReserveFirst follows a denial. Staff name an amount and no prize, and the deposit's refunds are of more use to the account.
+func (a *account) denyReserveFirst(denied uint64) {
+	denied = min(denied, a.UnapprovedToReserve)
+	a.UnapprovedToReserve -= denied
+	a.OwedToReserve = min(a.OwedToReserve-denied, a.Owed)
 }
 
 // approvedPart returns how much of a prize may be refunded without asking staff, and counts that against the account's limit.
@@ -168,7 +175,9 @@ func (s *state) owe(a *account, b *book, approved uint64) {
 	a.Unapproved += b.Prize - approved
 	s.fund.Unapproved += b.Prize - approved
 	if b.FromReserve {
-		a.OwedToReserve += b.Prize
+		if a.OwedToReserve += b.Prize; s.since(version7) {
+			a.UnapprovedToReserve += b.Prize - approved
+		}
 	}
 	s.repay(a)
 }
@@ -207,7 +216,8 @@ func (s *state) repayCreditors() {
 // repay pays as much of an account's approved refunds as the fund has.
 func (s *state) repay(a *account) {
 	amount := min(a.Owed-a.Unapproved, s.fund.Balance)
-	toReserve := min(amount, a.OwedToReserve)
+	a.UnapprovedToReserve = min(a.UnapprovedToReserve, a.Unapproved) // An approval takes the deposit's refunds first.
+	toReserve := min(amount, a.OwedToReserve-a.UnapprovedToReserve)
 	s.fund.Balance -= amount
 	s.fund.Repaid += amount
 	s.fund.Owed -= amount

@@ -66,6 +66,7 @@ func checkFund(t require.TestingT, all *pb.InspectResponse) {
 		sums.Unapproved, sums.Advanced = sums.Unapproved+a.Unapproved, sums.Advanced+a.Advanced
 		sums.PledgesSold, sums.PledgesWon = sums.PledgesSold+a.PledgesSold, sums.PledgesWon+a.PledgesWon
 		require.LessOrEqual(t, max(a.Unapproved, a.OwedToReserve), a.Owed)
+		require.LessOrEqual(t, a.UnapprovedToReserve, min(a.Unapproved, a.OwedToReserve))
 		require.LessOrEqual(t, a.Refunded+a.Repaid+a.Owed+a.Denied, a.Paid, "an account gets back more than it paid")
 		require.True(t, a.Advanced == 0 || a.Deposit == 0, "an advance is left beside a deposit")
 		sums.Arrears += a.Arrears
@@ -322,4 +323,40 @@ func TestAReviewThatAnotherAdminRepeatsMovesNothing(t *testing.T) {
 		w.requireRefunds(300, 600, 600)
 	}
 	w.refused(money.Taken, &moneyv1.Caller{Key: key("third"), Admin: true}, &pb.ReviewRefundsRequest{RequestId: "case-7", Account: "acme", Approve: 1})
+}
+
+func TestARefundThatWaitsForStaffDrawsNoOtherToTheReserve(t *testing.T) {
+	for _, review := range []*pb.ReviewRefundsRequest{{Approve: 80}, {Deny: 80}} {
+		w := newWorld(t, fundRules())
+		w.fill(funds)
+		w.addAccount("poor", 500, 80)
+		w.win("poor", 500)
+		order := w.order("poor", 80, 80)
+		order.Rerun = true
+		check := stub(w.buy("g0", order), "w0", 0, 80)
+		w.lodge(check)
+		w.mark(pb.Book_CHARGE_FLAGGED, check)
+		w.must(admin, &pb.UpdateFundRequest{RequestId: w.id(), Withdraw: funds})
+		w.advance(1)
+		w.awaitRefunds()
+		w.fill(funds)
+		require.Equal(t, []uint64{500, 0}, []uint64{w.account("poor").Deposit, w.account("poor").Reserve})
+
+		review.RequestId, review.Account = w.id(), "poor"
+		w.must(admin, review)
+		require.Equal(t, []uint64{500, review.Approve}, []uint64{w.account("poor").Deposit, w.account("poor").Reserve})
+	}
+}
+
+// With the default rules, the draw and the refund are each ten minutes away.
+func TestADeadGatewaysWaitForVoidsDoesNotPutOffItsRefunds(t *testing.T) {
+	w := newWorld(t, fundRules())
+	w.fill(funds)
+	w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Unsettled: 1})
+	w.win("acme", 1000)
+	w.advance(w.rules.BookRounds - 1)
+	require.Zero(t, w.worker("w0").Won)
+	w.advance(1)
+	require.EqualValues(t, 1000, w.worker("w0").Won)
+	w.requireRefunds(1000, 0, 0)
 }

@@ -85,16 +85,15 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 func (s *state) award(b *book, w *worker, offset uint64) {
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
-	if b.awaitsCharge() {
-		s.accounts[b.Account].awaitingCharge += b.Prize
-		s.refile(b, s.round+ChargeRounds(s.rules))
-	}
 	o := s.operators[w.Operator]
 	o.Balance += b.Prize
 	today := s.today(o)
 	today.Wins, today.Won = today.Wins+1, today.Won+b.Prize
 	w.Won += b.Prize
 	w.paidBy[payer{account: b.Account}] += b.Prize
+	if b.awaitsCharge() {
+		s.awaitCharge(b)
+	}
 	s.feed.touch(w.Worker)
 	s.countChange(inLogs5)
 }
