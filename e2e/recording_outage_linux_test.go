@@ -60,3 +60,23 @@ func saveSoFar(t *testing.T, playlistURL string) string {
 	require.NoError(t, os.WriteFile(file, video, 0o600))
 	return file
 }
+
+func TestARecordingLosesNothingWhileEveryRecorderIsPaused(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Recorders: 2, Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: {"window": "12s"}}})
+	c := n.createChannel("news", "--recording", "automatic", "--ladder", "240p:240:400")
+	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-i", clipFile(t, 150), "-c", "copy", "-f", "flv", c.RTMPURL))
+	before := n.awaitNewestRecording(c.Name, func(manage.Recording) bool { return true })
+	const pause = 45 * time.Second // Gateways and playlists need a segment for about 30 s.
+	for _, recorder := range n.Recorders {
+		recorder.Pause()
+	}
+	time.Sleep(pause)
+	for _, recorder := range n.Recorders {
+		recorder.Resume()
+	}
+	caughtUp := before.Segments + uint32(pause.Milliseconds()/clip.SegmentMs)
+	after := n.awaitNewestRecording(c.Name, func(r manage.Recording) bool { return r.Segments > caughtUp })
+	require.Equal(t, before.ID, after.ID)
+	require.Zero(t, after.LostSegments)
+}

@@ -84,7 +84,7 @@ func open(config Config) (*gateway, error) {
 	g.Store = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
-		Receiving: g.Link.Receiving,
+		Receiving: g.Link.Receiving, Recorded: g.mayBeRecorded, Unfetched: g.unfetched,
 	})
 	g.homes = playlink.NewHomes(g.Playlists, g.near)
 	g.Admission = admission.New(g.Store.Keeps())

@@ -126,6 +126,8 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	go s.watchEvidence(ctx)
 	go s.forgetChannels(ctx)
+	s.trimFeeds()
+	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)
 	go s.copyEvidence(ctx, peers)
 	go disputes.Copy(ctx, docket.Nodes{Addresses: s.peers, Client: peers.Dockets()})

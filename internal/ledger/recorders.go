@@ -3,12 +3,14 @@ package ledger
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -54,6 +56,18 @@ func (s *service) noteStore(ctx context.Context, r *pb.Recorder) {
 	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_NoteRecordingStore{NoteRecordingStore: store}}); err != nil {
 		slog.Debug("the recorders' store was not noted", "error", err)
 	}
+}
+
+// trimFeeds drops the forgotten entries that no recorder needs.
+func (s *service) trimFeeds() {
+	unfetched, ages := recording.Unfetched(s.roster.Recorders()), map[string]time.Duration{}
+	mayBeBehind := s.mayFeed() != nil
+	for _, name := range s.playlists.Active() {
+		if mayBeBehind || money.WasEverRecorded(s.machine.RecordedChannel(name).GetSettings()) {
+			ages[name] = unfetched
+		}
+	}
+	s.playlists.TrimForgotten(func(name string) time.Duration { return ages[name] })
 }
 
 func (s *service) ListRecorders(ctx context.Context, _ *pb.ListRecordersRequest) (*pb.ListRecordersResponse, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -130,12 +131,15 @@ func (r *Recorder) fetchBlobs(ctx context.Context, seg *segment) (map[proof.Hash
 	return blobs, nil
 }
 
-// expired reports whether the gateways have dropped a segment. They keep it while its group's clock stands still.
+// expired reports whether gateways that cannot be reached must have dropped a segment. They keep it while its group's clock stands still.
 func (r *Recorder) expired(seg *segment) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c, lifetime := r.channels[seg.channel], seg.entry.Until-seg.at
-	return c == nil || c.next.RestoreEpoch != seg.epoch || c.clock > (seg.entry.Until+lifetime).Add(deadlines.Gap)
+	c, keptUntil := r.channels[seg.channel], (seg.entry.Until + seg.entry.Until - seg.at).Add(deadlines.Gap)
+	if !seg.mayPredateRestore {
+		keptUntil = max(keptUntil, seg.at.Add(recording.LongestWait))
+	}
+	return c == nil || c.next.RestoreEpoch != seg.epoch || c.clock > keptUntil
 }
 
 // spool moves a segment from memory to the disk, and reports whether it did so before its custody ended. A recorder that stops tries once.

@@ -47,9 +47,11 @@ type world struct {
 	// runs has each recorder's newest process, which may have ended.
 	runs map[string]*run
 	// rosters has nil for a ledger node that is down.
-	rosters       [3]*roster.Roster
-	leader        int
-	gatewaysDown  bool
+	rosters      [3]*roster.Roster
+	leader       int
+	gatewaysDown bool
+	// keptSince, if set, is the listing time from which playlists and gateways keep segments for recorders. Otherwise they have no room to.
+	keptSince     playlist.Time
 	fetches       int
 	leaderEntries int
 	ready         map[string]int
@@ -227,7 +229,13 @@ func (w *world) list(name string) {
 // kept returns the entries that a playlist still knows.
 func (w *world) kept(c *channel) []playlist.Entry {
 	now := w.clock()
-	return c.playlist[sort.Search(len(c.playlist), func(i int) bool { return c.playlist[i].Until.Add(playlist.Afterlife) > now }):]
+	return c.playlist[sort.Search(len(c.playlist), func(i int) bool {
+		return c.playlist[i].Until.Add(playlist.Afterlife) > now || w.keeps(&c.playlist[i])
+	}):]
+}
+
+func (w *world) keeps(e *playlist.Entry) bool {
+	return w.keptSince != 0 && e.Until-window >= w.keptSince
 }
 
 func (w *world) Active() (names []string) {
@@ -416,7 +424,7 @@ func (r *run) Fetch(_ context.Context, name string, entry *playlist.Entry, hash 
 	switch data := w.channel(name).blobs[hash]; {
 	case w.gatewaysDown:
 		return nil, segmentstore.ErrUnreachable
-	case data == nil || w.clock() > entry.Until-window+keptMs:
+	case data == nil || w.clock() > entry.Until-window+keptMs && !w.keeps(entry):
 		return nil, segmentstore.ErrNotFound
 	default:
 		w.fetches++

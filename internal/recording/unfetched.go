@@ -16,7 +16,8 @@ const (
 // Unfetched returns the age up to which some recorder may still need a listed segment.
 func Unfetched(recorders []*v1.Recorder) (age time.Duration) {
 	for _, r := range recorders {
-		if !r.Absent {
+		// The first call of one that is back may have been written before it paused.
+		if r.PresentMs >= uint64(handOver.Milliseconds()) {
 			age = max(age, time.Duration(r.UnfetchedMs+r.SilentMs)*time.Millisecond+handOver)
 		}
 	}

@@ -96,12 +96,15 @@ func (sh *shelf) expired(seg *segment, now playlist.Time) bool {
 // A cache has the held segments, and spare ones in the room that those leave.
 type cache struct {
 	limit int64
+	// recorded is as in Config.
+	recorded func(channel string) bool
 	// These are written under mu.
 	heldBytes, spareBytes atomic.Int64
 
 	mu      sync.Mutex
 	shelves map[string]*shelf
 	spares  []*segment // oldest first
+	kept    keptForRecorders
 }
 
 // find returns the newest segment that has a blob, or nil. reader, if any, is the gateway that asks.
@@ -212,6 +215,7 @@ func (c *cache) trim() {
 		clear(seg.viewers)
 		c.drop(seg)
 	}
+	c.kept.dropOldestWhile(func(*segment) bool { return c.kept.bytes > c.limit-c.heldBytes.Load()-c.spareBytes.Load() })
 }
 
 // drop takes seg off its shelf. One that viewers still download comes back as a spare.
@@ -258,8 +262,12 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 		}
 	}
 	for _, seg := range expired {
+		keep := seg.held && !seg.part && c.recorded != nil && c.recorded(seg.channel)
 		if seg.held || seg.spare { // A trim may have taken it.
 			c.drop(seg)
+		}
+		if keep {
+			c.kept.add(seg)
 		}
 	}
 	return orphans

@@ -51,6 +51,9 @@ type Config struct {
 	Awake func() time.Duration
 	// Receiving, if set, is told of each copy that begins to arrive, and end of its end.
 	Receiving func(bytes int) (end func(ok bool))
+	// Recorded, if set, says which channels' segments are kept for recorders, and Unfetched up to what age those may need them.
+	Recorded  func(channel string) bool
+	Unfetched func(context.Context) time.Duration
 }
 
 // A Blob is one rendition, one part or one proof. Its bytes are its Slices, its Data and its Suffix. They must not change once it is held.
@@ -89,7 +92,7 @@ type Store struct {
 func New(cfg Config) *Store {
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocol.Names()...),
-		cache: cache{limit: cfg.LimitBytes, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
+		cache: cache{limit: cfg.LimitBytes, recorded: cfg.Recorded, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	return s
@@ -209,6 +212,7 @@ func (s *Store) FetchFrom(ctx context.Context, channel string, hash proof.Hash, 
 
 // Run keeps the links to other gateways, drops expired bytes and replaces lost copies, until ctx ends.
 func (s *Store) Run(ctx context.Context) error {
+	s.tasks.Go(func() { pace.Repeat(ctx, releaseInterval, func() { s.releaseKept(ctx) }) })
 	pace.Repeat(ctx, sweepInterval, s.sweep)
 	s.peersMu.Lock()
 	s.end()

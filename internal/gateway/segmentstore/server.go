@@ -50,7 +50,11 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
 		if err := frame.Decode(&m); err != nil {
 			return err
 		}
-		if seg := s.cache.find(m.channel, m.hash, gateway); seg != nil {
+		seg := s.cache.find(m.channel, m.hash, gateway)
+		if seg == nil && gateway == "" {
+			seg = s.cache.findKept(m.channel, m.hash)
+		}
+		if seg != nil {
 			return s.reply(conn, true, seg.pieces(m.hash)...)
 		}
 		return s.reply(conn, false)

@@ -17,7 +17,7 @@ func (m *Machine) AppendActive(names []string) []string {
 			names = append(names, ch.name)
 		}
 	}
-	return names
+	return m.appendWithForgotten(names)
 }
 
 // AppendHeard appends the channels that are no longer active, and were on air within that time. It looks at every channel.
@@ -55,7 +55,8 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	}
 	shown, access := ch.shown, ch.bar.Access
 	shown.withdrawals = nil
-	change := shown.encode(Cursor{Position: max(next, access.FirstOwn)}, nil)
+	next = max(next, access.FirstOwn)
+	change := shown.withForgottenFrom(next, shown.encode(Cursor{Position: next}, nil))
 	if len(ch.wrongOutputs) > 0 {
 		change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto)})
 	}

@@ -23,6 +23,8 @@ type Machine struct {
 	restored Restored
 	// withWrongOutputs has the channels that have some.
 	withWrongOutputs map[string]*channel
+	// withForgotten has those whose forgotten entries are kept.
+	withForgotten map[string]*channel
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -238,6 +240,7 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
+	m.keepForgotten(ch)
 	if ch.hasBroadcast() && ch.advance(m.now, m.version, func(e *Entry) { m.announceShown(ch, e) }) {
 		out.Changed = append(out.Changed, ch.name)
 	}

@@ -24,6 +24,8 @@ type window struct {
 	// nextDate is when the last entry ends, or 0 if it has no date.
 	nextDate uint64
 	parts    []encodedPart
+	// forgotten is nil unless the node keeps those entries.
+	forgotten *[]forgottenEntry
 }
 
 // An entryInfo is what the machine needs to know of an entry.
@@ -68,9 +70,10 @@ func (s *window) makeRoom(bytes int) {
 
 // forget drops the first n entries, which are removed.
 func (s *window) forget(n int) {
+	s.remember(n)
 	s.start += bytesOf(s.infos[:n])
 	if s.infos, s.removed = s.infos[n:], s.removed-n; len(s.infos) == 0 {
-		*s = window{viewHeader: s.viewHeader, parts: s.parts} // An idle channel keeps no arrays.
+		*s = window{viewHeader: s.viewHeader, parts: s.parts, forgotten: s.forgotten} // An idle channel keeps no arrays.
 	}
 	s.sweepParts()
 	s.sweepWithdrawals()

@@ -45,7 +45,12 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 	for channel := range caller.progress {
 		channels[channel] = true
 	}
-	for _, name := range append(active, r.unseen(playlists)...) {
+	for _, channel := range r.unwatched.due(money, playlists) {
+		if r.duty(recorder, channel.Name, feed.Recorders) != pb.ChannelFeed_DUTY_NONE {
+			channels[channel] = true
+		}
+	}
+	for _, name := range active {
 		if r.duty(recorder, name, feed.Recorders) == pb.ChannelFeed_DUTY_NONE {
 			continue
 		}
@@ -90,16 +95,6 @@ func (r *Roster) spooledChannels(recorder string, recorders []*pb.Recorder) map[
 	return channels
 }
 
-// unseen returns, in the first feeds after a time with no recorder, the channels that came and went meanwhile.
-func (r *Roster) unseen(playlists Playlists) []string {
-	listening := time.Since(r.listeningSince)
-	if listening > warmUp+AbsentAfter {
-		r.unwatched = 0
-		return nil
-	}
-	return playlists.Heard(r.unwatched + listening)
-}
-
 func channelOf(record *pb.Channel) recording.Channel {
 	return recording.Channel{Account: record.GetAccount(), Name: record.GetName(), CreationID: record.GetCreationId()}
 }
@@ -107,7 +102,7 @@ func channelOf(record *pb.Channel) recording.Channel {
 // recordedLately reports whether a channel's playlist may have entries that are to be recorded.
 func recordedLately(record *pb.Channel, date int64) bool {
 	setting := record.GetSettings().GetRecording()
-	return setting.GetAutomatic() || date-setting.GetEarlierUntilUnixMs() < time.Minute.Milliseconds()
+	return setting.GetAutomatic() || date-setting.GetEarlierUntilUnixMs() < recording.LongestWait.Milliseconds()
 }
 
 // mayHaveRecordedWrongVideo is for a channel whose recording is off. A verdict can come long after that.

@@ -30,8 +30,6 @@ const (
 	warmUp = 3 * CallEvery
 	// diskPatience is how long others wait for an absent recorder that has the only copy of a segment on its disk.
 	diskPatience = 5 * time.Minute
-	// longestBreak bounds how far back recorders are told of broadcasts that none of them saw. A node that has just started assumes it.
-	longestBreak = time.Hour
 )
 
 var errWarmingUp = errors.New("this node has yet to hear all recorders")
@@ -42,8 +40,7 @@ type Roster struct {
 	members map[string]*member
 	// The node has heard calls without a break from listeningSince until lastCall.
 	listeningSince, lastCall time.Time
-	// unwatched is the length of the last break, until a recorder has been told of the broadcasts within it.
-	unwatched time.Duration
+	unwatched                unwatched
 	// pairs has each active channel's owner and backup, among the recorders that were present when it was filled.
 	pairs   map[string][2]string
 	present []string
@@ -62,7 +59,9 @@ type member struct {
 }
 
 // New returns a roster that knows of no recorder.
-func New() *Roster { return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}} }
+func New() *Roster {
+	return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak)}
+}
 
 // Hear takes a recorder's call. It fails if the node cannot give that recorder a feed. store is the money group's record, or nil.
 func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.RecordingStore) error {
@@ -89,7 +88,8 @@ func (r *Roster) Hear(name string, call *pb.FollowRequest, store *moneyv1.Record
 	}
 	r.noteSilent(call.Silent)
 	if silence > warmUp {
-		r.listeningSince, r.unwatched = m.heard, min(r.unwatched+min(m.heard.Sub(r.lastCall), longestBreak), longestBreak)
+		r.listeningSince = m.heard
+		r.unwatched.addBreak(r.lastCall)
 	}
 	if r.members[name], r.lastCall = m, m.heard; m.heard.Sub(r.listeningSince) < warmUp {
 		return errWarmingUp

@@ -28,7 +28,7 @@ The price is that a service must honour `If-None-Match`. A recorder tests that w
 
 ## What did not go through `gocloud.dev/blob`
 
-Reads, listings and deletions do. Creating does not. `fileblob` syncs nothing, and checks `IfNotExist` under a lock of one process, so a folder uses a hard link. `s3blob` goes through the transfer manager, which splits a large pack into several billed requests, so S3 uses one `PutObject`.
+For S3, reads, listings and deletions do. Creating does not, and [a folder no longer uses it at all](checked-store.md). `fileblob` syncs nothing, and checks `IfNotExist` under a lock of one process, so a folder uses a hard link. `s3blob` goes through the transfer manager, which splits a large pack into several billed requests, so S3 uses one `PutObject`.
 
 ## Wrong guesses
 
