@@ -123,3 +123,5 @@ worker:
   slots: 0
   # How long a stop waits for the jobs in hand.
   drain_timeout: 10s
+  # Run ffmpeg though the kernel has no Landlock. A hostile source could then read the key.
+  unconfined: false

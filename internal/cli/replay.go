@@ -20,6 +20,8 @@ import (
 type convictionReplay struct {
 	ID   string `arg:"" help:"The conviction's ID, as 'conviction list' shows it."`
 	Save string `help:"A folder to write the source and the outputs into, as source.ts, worker.ts, referee.ts and replay.ts." placeholder:"DIR"`
+
+	Unconfined bool `help:"Run ffmpeg though the kernel has no Landlock. A hostile source could then read your keys."`
 	Convicts
 }
 
@@ -86,6 +88,9 @@ func (c convictionReplay) Run(ctx context.Context, w io.Writer) error {
 	if err := errors.Join(c.save(&result, "source.ts", evidence.Source), c.save(&result, "worker.ts", evidence.WorkerOutput),
 		c.save(&result, "referee.ts", evidence.RefereeOutput)); err != nil {
 		return err
+	}
+	if err := engine.CheckSandbox(network.Engine); err != nil && !c.Unconfined {
+		return fmt.Errorf("%w. To take that risk, add --unconfined", err)
 	}
 	output, err := replay(ctx, network, &job, evidence)
 	if err != nil {

@@ -32,6 +32,8 @@ type Config struct {
 	Slots int `yaml:"slots"`
 	// DrainTimeout is how long a stop waits for the tasks in hand.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
+	// Unconfined lets it run ffmpeg on a kernel that has no sandbox for it.
+	Unconfined bool `yaml:"unconfined"`
 
 	// Ready, if set, is called once, when the first gateway has admitted the worker.
 	Ready func() `yaml:"-"`
@@ -108,6 +110,9 @@ func (c *Config) load() (*identity.Network, *identity.Identity, error) {
 	}
 	if c.Dir == "" {
 		return nil, nil, errors.New("worker.dir is empty; a worker needs a folder for its tickets, and a referee for its verdicts")
+	}
+	if err := engine.CheckSandbox(network.Engine); err != nil && !c.Unconfined {
+		return nil, nil, fmt.Errorf("%w. To take that risk, set worker.unconfined", err)
 	}
 	return network, id, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -169,6 +170,9 @@ func (n *Node) WriteConfig() error {
 		maps.Copy(section, Settings{"dir": "data", "store": "../../recordings", "link": n.listen(linkPort), "advertise_link": n.Link()})
 	default:
 		name, section["dir"] = Worker, "data"
+		if !engine.HasSandbox() {
+			section["unconfined"] = true // A network on one machine decodes only its own user's video.
+		}
 	}
 	maps.Copy(section, n.Settings)
 	text, err := yaml.Marshal(map[Role]any{"ops": n.listen(opsPort), name: section})

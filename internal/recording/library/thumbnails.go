@@ -57,7 +57,7 @@ func (l *Library) picture(ctx context.Context, segment proof.Hash, width int, re
 	switch {
 	case errors.Is(err, engine.ErrBadSource):
 		err = invalid("the video there has no picture that can be decoded")
-	case errors.Is(err, thumbnail.ErrBusy), errors.Is(err, engine.ErrNoFFmpeg):
+	case errors.Is(err, thumbnail.ErrBusy), errors.Is(err, engine.ErrNoFFmpeg), errors.Is(err, engine.ErrNoSandbox):
 		err = unableError(err.Error())
 	}
 	return File{Body: picture, Hash: new(proof.Sum(picture))}, err

@@ -42,6 +42,9 @@ func preloadFor([]string) ([]*os.File, error) { return nil, nil }
 // Only Linux has a sandbox.
 type sandbox struct{}
 
+// HasSandbox reports false, since only Linux can confine ffmpeg.
+func HasSandbox() bool { return false }
+
 func newSandbox([]string) (*sandbox, error) { return nil, nil }
 
 func (*sandbox) enter() error { return nil }

@@ -3,7 +3,6 @@ package engine
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
@@ -27,6 +26,12 @@ type sandbox struct {
 	flags   uint32
 }
 
+// HasSandbox reports whether this kernel can confine ffmpeg.
+func HasSandbox() bool {
+	abi, err := landlockcall.LandlockGetABIVersion()
+	return err == nil && abi > 0
+}
+
 // newSandbox allows these files too. It returns nil if the kernel has no Landlock.
 func newSandbox(ffmpegFiles []string) (*sandbox, error) {
 	fd, flags, err := landlock.V11.BestEffort().NewRulesetFD(
@@ -40,7 +45,6 @@ func newSandbox(ffmpegFiles []string) (*sandbox, error) {
 		return nil, fmt.Errorf("make ffmpeg's sandbox: %w", err)
 	}
 	if fd < 0 {
-		slog.Warn("this kernel has no Landlock, so a flaw in a decoder would expose this user's files; use Linux 5.13 or later, with landlock in its list of security modules")
 		return nil, nil
 	}
 	box := &sandbox{os.NewFile(uintptr(fd), "landlock"), flags}

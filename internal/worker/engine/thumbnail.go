@@ -42,6 +42,9 @@ func (t *Thumbnailer) installation() (*installation, error) {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		return nil, ErrNoFFmpeg
 	}
+	if err := CheckSandbox(FFmpeg); err != nil {
+		return nil, err
+	}
 	in, err := findInstallation()
 	if err != nil {
 		return nil, err
