@@ -116,13 +116,12 @@ func (g Gate) tryCurrent(ctx context.Context, channel string) (*playlist.View, e
 	return g.TryCurrent(ctx, channel)
 }
 
-// judgeWithoutToken takes a current view, which is nil if the channel has no video.
+// judgeWithoutToken takes a current view, which is nil if the channel is deleted or has never broadcast.
+// It has no live video then, and recordings are served only by a fresh copy.
 func judgeWithoutToken(access registry.Access, view *playlist.View) error {
 	switch {
 	case view == nil && !access.Private:
 		return nil
-	case view != nil && view.Access.Deleted:
-		return viewers.ErrNoChannel
 	case view == nil, view.Access.Private:
 		return viewers.ErrNoToken
 	case access.Deleted && !view.Access.Recreated: // Before version 7, playlists were not told.

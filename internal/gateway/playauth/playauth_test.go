@@ -61,7 +61,7 @@ func (l *ledger) change(do func()) {
 
 func (l *ledger) restrict(do func()) {
 	l.change(do)
-	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation, Deleted: l.deleted}
+	l.access = playlist.Access{Version: l.version, Private: l.private, CreationID: l.creation}
 }
 
 func (l *ledger) token(t *testing.T, key string) string {
@@ -101,8 +101,6 @@ func TestAStaleCopyLetsNobodyInWithoutATokenUnlessNoGatewayHasTheLedger(t *testi
 		time.Sleep(registry.MaxAge)
 		require.Equal(t, viewers.ErrNoToken, ask())
 		l.restrict(func() { l.private, l.deleted = false, true })
-		require.Equal(t, viewers.ErrNoChannel, ask())
-
 		l.noPlaylist = true
 		require.Equal(t, errBehind, ask())
 		l.sharedOutage = true

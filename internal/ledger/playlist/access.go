@@ -57,14 +57,15 @@ func accessOf(m *pb.Access) Access {
 // Public returns the view for a viewer without a token.
 func (v *View) Public() *View { return v.after(func(e Entry) bool { return e.Private }) }
 
-// Own returns the view without the video of an earlier channel of this name.
+// Own returns the view without the video of a deleted channel.
 func (v *View) Own() *View {
-	return v.after(func(e Entry) bool { return e.Position < v.Access.FirstOwn })
+	return v.after(func(e Entry) bool { return v.Access.Deleted || e.Position < v.Access.FirstOwn })
 }
 
 // IsInherited reports whether only deleted channels of this name have broadcast.
 func (v *View) IsInherited() bool {
-	return v.Access.FirstOwn > 0 && (v.Next() < v.Access.FirstOwn || v.Next() == v.Access.FirstOwn && v.Ended)
+	first := v.Access.FirstOwn
+	return v.Access.Deleted || v.Next() < first || first > 0 && v.Next() == first && v.Ended
 }
 
 // after returns the view without its last hidden entry and all before that, and without the parts of an entry that will be hidden.

@@ -20,8 +20,9 @@ func TestAPublicChannelsNamesakeHasNoneOfItsVideoAndAllOfItsOwn(t *testing.T) {
 			for _, bar := range bars {
 				l.apply(newBar("c", bar))
 				l.restart(t)
+				require.True(t, l.machine.View("c").IsInherited())
+				require.Empty(t, l.machine.View("c").Own().Entries)
 			}
-			require.True(t, l.machine.View("c").IsInherited())
 
 			start := newStart("c", "b")
 			start.GetStart().Sender = Sender{Ends: 1}.Proto()
