@@ -65,6 +65,9 @@ func holders(ctx context.Context, ledger caller) (map[holder]bool, error) {
 			known[holder{h.Role, h.Name}] = false
 		}
 	}
+	for _, h := range state.Callers {
+		known[holder{h.Role, h.Name}] = false
+	}
 	for _, g := range state.Gateways {
 		known[holder{"gateway", g.Name}] = false
 	}

@@ -41,5 +41,5 @@ func (g *gateway) withIngestLink(next http.Handler) http.Handler {
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
 		g.ingests.Note(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders})
 	}
-	return link.Handler(next)
+	return link.Handler(g.withAdminCheck(next))
 }

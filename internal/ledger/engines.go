@@ -12,5 +12,9 @@ func (s *service) ApproveEngine(ctx context.Context, r *pb.ApproveEngineRequest)
 }
 
 func (s *service) RetireEngine(ctx context.Context, r *pb.RetireEngineRequest) (*pb.Engine, error) {
-	return change[*pb.Engine](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_RetireEngine{RetireEngine: r}})
+	retired, err := change[*pb.Engine](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_RetireEngine{RetireEngine: r}})
+	if err == nil {
+		err = s.awaitGateways(ctx)
+	}
+	return retired, err
 }

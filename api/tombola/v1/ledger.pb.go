@@ -3013,6 +3013,8 @@ type InspectResponse struct {
 	// The round in which each of the gateways last reported, by name, if that was asked for.
 	GatewaysHeard map[string]uint64 `protobuf:"bytes,70,rep,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Ingests       []*Ingest         `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
+	// Those with a role, gateways aside, that have asked for a change since version 7.
+	Callers       []*Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3183,6 +3185,13 @@ func (x *InspectResponse) GetGatewaysHeard() map[string]uint64 {
 func (x *InspectResponse) GetIngests() []*Ingest {
 	if x != nil {
 		return x.Ingests
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetCallers() []*Holder {
+	if x != nil {
+		return x.Callers
 	}
 	return nil
 }
@@ -6333,7 +6342,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xbf\a\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xee\a\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -6355,7 +6364,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04fund\x18< \x01(\v2\x10.tombola.v1.FundR\x04fund\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12U\n" +
 	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x12,\n" +
-	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x1a@\n" +
+	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12-\n" +
+	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -6780,150 +6790,151 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	102, // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	72,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
 	93,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	46,  // 58: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 59: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 60: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 61: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 62: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 63: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 64: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	73,  // 65: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	102, // 66: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	28,  // 67: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 68: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 69: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	74,  // 70: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	75,  // 71: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	76,  // 72: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	95,  // 73: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	77,  // 74: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	98,  // 75: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	79,  // 76: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	69,  // 77: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	78,  // 78: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	81,  // 79: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	52,  // 80: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	52,  // 81: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	82,  // 82: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	53,  // 83: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	83,  // 84: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	84,  // 85: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	52,  // 86: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	102, // 87: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	85,  // 88: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	102, // 89: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	86,  // 90: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	87,  // 91: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 92: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	106, // 93: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	107, // 94: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	108, // 95: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	89,  // 96: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	91,  // 97: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	96,  // 98: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	104, // 99: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 100: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	98,  // 101: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	80,  // 102: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	108, // 103: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	53,  // 104: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	56,  // 105: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	46,  // 106: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 107: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 108: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 109: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 110: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 111: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 112: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 113: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	109, // 114: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	110, // 115: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	111, // 116: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 117: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 118: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 119: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 120: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 121: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 122: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 123: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 124: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 125: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 126: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 127: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 128: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 129: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 130: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	112, // 131: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 132: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 133: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 134: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 135: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 136: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	40,  // 137: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	42,  // 138: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	44,  // 139: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	45,  // 140: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	102, // 141: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	59,  // 142: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	61,  // 143: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	48,  // 144: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	46,  // 145: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	49,  // 146: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	63,  // 147: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	64,  // 148: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	50,  // 149: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	57,  // 150: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	113, // 151: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	89,  // 152: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	89,  // 153: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	89,  // 154: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	89,  // 155: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	89,  // 156: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	89,  // 157: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 158: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	114, // 159: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	105, // 160: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	89,  // 161: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	91,  // 162: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	91,  // 163: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 164: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	94,  // 165: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	94,  // 166: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 167: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	94,  // 168: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	95,  // 169: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	95,  // 170: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 171: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	115, // 172: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	98,  // 173: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 174: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	98,  // 175: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 176: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	112, // 177: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 178: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 179: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 180: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	39,  // 181: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	41,  // 182: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	43,  // 183: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	96,  // 184: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	96,  // 185: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	102, // 186: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	60,  // 187: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	62,  // 188: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	47,  // 189: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	47,  // 190: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	47,  // 191: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	65,  // 192: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	65,  // 193: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	51,  // 194: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	58,  // 195: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	116, // 196: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	152, // [152:197] is the sub-list for method output_type
-	107, // [107:152] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	102, // 58: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	46,  // 59: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 60: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 61: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 62: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 63: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 64: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 65: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	73,  // 66: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	102, // 67: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	28,  // 68: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 69: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 70: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	74,  // 71: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	75,  // 72: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	76,  // 73: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	95,  // 74: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	77,  // 75: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	98,  // 76: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	79,  // 77: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	69,  // 78: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	78,  // 79: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	81,  // 80: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	52,  // 81: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	52,  // 82: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	82,  // 83: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	53,  // 84: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	83,  // 85: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	84,  // 86: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	52,  // 87: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	102, // 88: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	85,  // 89: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	102, // 90: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	86,  // 91: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	87,  // 92: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 93: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	106, // 94: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	107, // 95: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	108, // 96: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	89,  // 97: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	91,  // 98: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	96,  // 99: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	104, // 100: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 101: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	98,  // 102: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	80,  // 103: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	108, // 104: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	53,  // 105: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	56,  // 106: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	46,  // 107: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 108: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 109: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 110: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 111: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 112: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 113: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 114: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	109, // 115: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	110, // 116: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	111, // 117: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 118: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 119: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 120: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 121: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 122: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 123: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 124: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 125: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 126: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 127: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 128: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 129: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 130: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 131: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	112, // 132: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 133: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 134: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 135: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 136: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 137: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	40,  // 138: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	42,  // 139: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	44,  // 140: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	45,  // 141: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	102, // 142: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	59,  // 143: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	61,  // 144: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	48,  // 145: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	46,  // 146: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	49,  // 147: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	63,  // 148: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	64,  // 149: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	50,  // 150: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	57,  // 151: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	113, // 152: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	89,  // 153: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	89,  // 154: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	89,  // 155: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	89,  // 156: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	89,  // 157: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	89,  // 158: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 159: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	114, // 160: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	105, // 161: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	89,  // 162: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	91,  // 163: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	91,  // 164: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 165: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	94,  // 166: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	94,  // 167: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 168: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	94,  // 169: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	95,  // 170: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	95,  // 171: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 172: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	115, // 173: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	98,  // 174: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 175: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	98,  // 176: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 177: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	112, // 178: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 179: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 180: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 181: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	39,  // 182: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	41,  // 183: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	43,  // 184: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	96,  // 185: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	96,  // 186: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	102, // 187: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	60,  // 188: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	62,  // 189: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	47,  // 190: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	47,  // 191: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	47,  // 192: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	65,  // 193: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	65,  // 194: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	51,  // 195: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	58,  // 196: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	116, // 197: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	153, // [153:198] is the sub-list for method output_type
+	108, // [108:153] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -878,8 +878,10 @@ type ListRecordersResponse struct {
 	Recorders []*Recorder `protobuf:"bytes,1,rep,name=recorders,proto3" json:"recorders,omitempty"`
 	// For an admin: how many channels are recorded, and have been on air lately.
 	RecordedChannels uint32 `protobuf:"varint,2,opt,name=recorded_channels,json=recordedChannels,proto3" json:"recorded_channels,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The names of the recorders that are revoked.
+	Revoked       []string `protobuf:"bytes,10,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRecordersResponse) Reset() {
@@ -924,6 +926,13 @@ func (x *ListRecordersResponse) GetRecordedChannels() uint32 {
 		return x.RecordedChannels
 	}
 	return 0
+}
+
+func (x *ListRecordersResponse) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
@@ -1009,10 +1018,12 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"DUTY_OWNER\x10\x01\x12\x0f\n" +
 	"\vDUTY_BACKUP\x10\x02\"\x16\n" +
-	"\x14ListRecordersRequest\"x\n" +
+	"\x14ListRecordersRequest\"\x92\x01\n" +
 	"\x15ListRecordersResponse\x122\n" +
 	"\trecorders\x18\x01 \x03(\v2\x14.tombola.v1.RecorderR\trecorders\x12+\n" +
-	"\x11recorded_channels\x18\x02 \x01(\rR\x10recordedChannels2\xa8\x01\n" +
+	"\x11recorded_channels\x18\x02 \x01(\rR\x10recordedChannels\x12\x18\n" +
+	"\arevoked\x18\n" +
+	" \x03(\tR\arevoked2\xa8\x01\n" +
 	"\x0fRecorderService\x12?\n" +
 	"\x06Follow\x12\x19.tombola.v1.FollowRequest\x1a\x1a.tombola.v1.FollowResponse\x12T\n" +
 	"\rListRecorders\x12 .tombola.v1.ListRecordersRequest\x1a!.tombola.v1.ListRecordersResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"

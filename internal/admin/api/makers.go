@@ -72,6 +72,20 @@ func (t Tokens) Revoke(name string) (descendants []string, err error) {
 
 func (t Tokens) remove(name string) error { return durable.Remove(t.path(name)) }
 
+// removeOrphan frees the name of a token that was made while its maker was being revoked. If that fails, the name stays taken.
+func (t Tokens) removeOrphan(name string) {
+	_ = t.locked(func() error {
+		file, err := t.read(name)
+		if err != nil {
+			return err
+		}
+		if _, err := t.countMakers(file); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return t.remove(name)
+	})
+}
+
 func errNoToken(name string) error { return money.Refuse(money.Unknown, "there is no token %q", name) }
 
 // Rotate gives a token a new secret, and refuses the old one. The tokens that it made stay.

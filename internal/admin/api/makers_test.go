@@ -125,3 +125,13 @@ func TestARotationNeverUndoesARevocation(t *testing.T) {
 		require.NoFileExists(t, f.tokens.path("leaked"))
 	}
 }
+
+func TestATokenThatWasMadeDuringItsMakersRevocationHoldsNoName(t *testing.T) {
+	f := newFamily(t)
+	maker := f.find("root")
+	_, err := f.tokens.Revoke("root")
+	require.NoError(t, err)
+	require.NoError(t, f.grant(maker, "site"))
+	f.requireRefused("site")
+	f.create("site")
+}

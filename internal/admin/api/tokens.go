@@ -133,6 +133,7 @@ func (t Tokens) Create(token Token) (Token, error) {
 	if names, _ := t.names(); len(names) >= maxTokens {
 		return Token{}, money.Refuse(money.Full, "the limit is %d tokens; revoke some", maxTokens)
 	}
+	t.removeOrphan(name)
 	token, err := t.save(tokenFile{Token: token, ID: rand.Text(), MakerID: token.makerID}, func(path string, text []byte) error {
 		return durable.Create(path, func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
 	})

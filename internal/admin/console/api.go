@@ -101,11 +101,14 @@ func (c *Console) serveTable(w http.ResponseWriter, r *http.Request) {
 
 // latest returns the summary, which nobody changes, or answers why there is none.
 func (c *Console) latest(w http.ResponseWriter) *status.Summary {
+	c.checkKey()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.revoked != "" {
 		http.Error(w, "the ledger refuses this console's key: "+c.revoked, http.StatusUnauthorized)
-	} else if c.summary == nil {
+		return nil
+	}
+	if c.summary == nil {
 		http.Error(w, "the console is waiting for the ledger's first answer", http.StatusServiceUnavailable)
 	}
 	return c.summary

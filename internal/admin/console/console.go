@@ -17,10 +17,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
@@ -62,6 +65,9 @@ type Console struct {
 
 	// gateways is asked only for a channel's page.
 	gateways *vitals.Client
+	// ledger is asked for playback tokens, and in keyChecks whether the key still holds.
+	ledger    *client.Client
+	keyChecks rate.Sometimes
 }
 
 // Open checks the config and takes the port. It does not need the ledger, whose outage the console shows.
@@ -81,6 +87,7 @@ func Open(config Config) (*Console, error) {
 	return &Console{
 		config: config, listener: listener, auth: newAuthenticator(base), history: newHistory(time.Now()),
 		gateways: vitals.NewClient(config.Network.Key, config.Admin),
+		ledger:   client.New(config.Network, config.Admin), keyChecks: rate.Sometimes{Interval: client.RevocationLease - client.OutagePatience},
 	}, nil
 }
 
@@ -108,15 +115,14 @@ func (c *Console) Run(ctx context.Context) {
 	reader := status.NewReader(c.config.Network, c.config.Admin)
 	defer reader.Close()
 	defer c.gateways.Close()
+	defer c.ledger.Close()
 	connlimit.BoundRequests(server)
 	go server.Serve(connlimit.New("console", maxConnections).Listener(c.listener, nil)) //nolint:errcheck // It returns only when it is closed.
 
 	for ticks := time.Tick(period); ; {
 		began := time.Now()
 		summary, err := reader.Read(ctx, ledgerTimeout)
-		// An admin may read all that a summary has.
-		if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodePermissionDenied {
-			c.lock(refusal.Message())
+		if c.lockIfRefused(err) {
 			<-ctx.Done()
 			return
 		}
@@ -129,11 +135,29 @@ func (c *Console) Run(ctx context.Context) {
 	}
 }
 
-func (c *Console) lock(cause string) {
-	slog.Error("the console is locked", "cause", cause)
+// checkKey comes before each answer, so that none follows a revocation. It gives up soon, since the console must show an outage.
+func (c *Console) checkKey() {
+	c.keyChecks.Do(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), client.OutagePatience)
+		defer cancel()
+		_, err := c.ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
+		c.lockIfRefused(err)
+	})
+}
+
+// lockIfRefused takes the error of a read that every admin may make.
+func (c *Console) lockIfRefused(err error) bool {
+	refusal, ok := errors.AsType[*connect.Error](err)
+	if !ok || refusal.Code() != connect.CodePermissionDenied {
+		return false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.revoked, c.summary = cause, nil
+	if c.revoked == "" {
+		slog.Error("the console is locked", "cause", refusal.Message())
+	}
+	c.revoked = refusal.Message()
+	return true
 }
 
 func (c *Console) record(at time.Time, summary *status.Summary, err error) {

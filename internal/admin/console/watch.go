@@ -5,18 +5,15 @@ import (
 	"net/http"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/client"
 )
 
 const staffTokenSeconds = 3600
 
 // serveToken lets staff watch a private channel.
 func (c *Console) serveToken(w http.ResponseWriter, r *http.Request) {
-	ledger := client.New(c.config.Network, c.config.Admin)
-	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(r.Context(), ledgerTimeout)
 	defer cancel()
-	made, err := ledger.CreatePlaybackToken(ctx, &tombolav1.CreatePlaybackTokenRequest{Channel: r.PathValue("name"), Seconds: staffTokenSeconds})
+	made, err := c.ledger.CreatePlaybackToken(ctx, &tombolav1.CreatePlaybackTokenRequest{Channel: r.PathValue("name"), Seconds: staffTokenSeconds})
 	if err != nil {
 		http.Error(w, "the ledger gave no playback token: "+err.Error(), http.StatusServiceUnavailable)
 		return

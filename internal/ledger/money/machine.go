@@ -74,6 +74,8 @@ type state struct {
 	ingests map[string]*pb.Ingest
 	// recordingStore is nil until a recorder has named one, and never changes in place.
 	recordingStore *moneyv1.RecordingStore
+	// callers is as in a Snapshot, and never changes in place.
+	callers []*pb.Holder
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -192,6 +194,7 @@ func (s *state) run(cmd *moneyv1.Command) Result {
 	if err := s.permit(cmd); err != nil {
 		return Result{Err: err}
 	}
+	s.noteCaller(cmd.Caller.GetHolder())
 	decision, logEdits := s.decisionOf(cmd), s.watch(cmd)
 	reply, err := s.apply(cmd)
 	if s.collectDebts(); err != nil {

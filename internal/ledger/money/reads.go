@@ -217,6 +217,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
 			Ingests:  m.listedIngests(),
 			Revoked:  m.allRevoked(),
+			Callers:  m.callers,
 			Engines:  m.allEngines(),
 			Fund:     m.fund.Fund,
 		}

@@ -66,6 +66,13 @@ func (s *state) permitCaller(caller *moneyv1.Caller) error {
 	return nil
 }
 
+// noteCaller keeps a holder for staff who review the keys in use. Only the network's key can issue more of them.
+func (s *state) noteCaller(h *pb.Holder) {
+	if h != nil && !slices.ContainsFunc(s.callers, func(known *pb.Holder) bool { return holderOf(known) == holderOf(h) }) {
+		s.callers = append(slices.Clip(s.callers), h)
+	}
+}
+
 // KnowsHolders reports whether every node judges a command by its Caller.Holder.
 func (m *Machine) KnowsHolders() bool { return m.ActiveVersion() >= version7 }
 

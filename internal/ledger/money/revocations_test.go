@@ -53,3 +53,16 @@ func TestACommandThatWasLetInBeforeItsCallersRevocationIsRefusedAfterIt(t *testi
 	w.must(admin, thief.Holder)
 	w.refused(money.Denied, thief, fund())
 }
+
+func TestEveryAdminThatHasMadeAChangeIsRemembered(t *testing.T) {
+	w := newWorld(t, shortRules())
+	contractor := &moneyv1.Caller{Key: key("contractor"), Admin: true, Holder: &pb.Holder{Role: "admin", Name: "contractor"}}
+	for range 2 {
+		w.must(contractor, &pb.FundAccountRequest{RequestId: w.id(), Account: "acme", Deposit: 1})
+	}
+	snapshot := w.m.Snapshot()
+	w.m = money.New()
+	require.NoError(t, w.m.Restore(snapshot))
+	require.Len(t, w.inspect().Callers, 1)
+	require.Equal(t, "contractor", w.inspect().Callers[0].Name)
+}

@@ -45,7 +45,7 @@ func (m *Machine) freeze() func(io.Writer) error {
 		live.Fund, live.History, live.Recovery = m.fund.Fund, m.history, m.recovery
 		live.Ingests, live.Arrears = m.allIngests(), m.allArrears()
 	}
-	live.RecordingStore = m.recordingStore
+	live.RecordingStore, live.Callers = m.recordingStore, m.callers
 	live.Forgetting, live.FirstEnds, live.ForgottenVersion = m.forgettingInOrder(), m.firstEnds, m.forgottenVersion
 	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
@@ -165,7 +165,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
-	s.recordingStore = snap.RecordingStore
+	s.recordingStore, s.callers = snap.RecordingStore, snap.Callers
 	for _, record := range snap.Ingests {
 		s.ingests[record.Name] = record
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +35,7 @@ type RecorderLister interface {
 
 // NewClient returns a client that calls as a gateway or an admin.
 func NewClient(network proof.Key, id *identity.Identity, ledger RecorderLister) *Client {
-	return &Client{Ledger: ledger, Addresses: (&roster{ledger: ledger}).addresses, Transport: NewTransport(network, id)}
+	return &Client{Ledger: ledger, Addresses: (&roster{ledger: ledger, revoked: map[string]bool{}}).addresses, Transport: NewTransport(network, id)}
 }
 
 // NewTransport returns one that reaches recorders' link ports.
@@ -51,6 +52,8 @@ type roster struct {
 	ledger RecorderLister
 	asking singleflight.Group
 	last   atomic.Pointer[datedRecorders]
+	// revoked has every name that any node has said is. Only refresh uses it.
+	revoked map[string]bool
 }
 
 type datedRecorders struct {
@@ -99,15 +102,33 @@ func (r *roster) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, rosterTimeout)
 	defer cancel()
 	for range 4 {
+		asked := time.Now()
 		listed, err := r.ledger.ListRecorders(ctx, &pb.ListRecordersRequest{})
 		if err != nil {
 			return err
 		}
-		if len(listed.Recorders) > 0 {
-			r.last.Store(&datedRecorders{listed.Recorders, time.Now()})
+		for _, name := range listed.Revoked {
+			r.revoked[name] = true
+		}
+		// A node that has just started knows of none, so the last list stays until one has called it.
+		if now := r.unrevoked(&datedRecorders{listed.Recorders, asked}); now != nil {
+			r.last.Store(now)
 			return nil
 		}
+		r.last.Store(r.unrevoked(r.last.Load()))
 		pace.Sleep(ctx, rosterTimeout/5)
 	}
 	return errNoRecorders
+}
+
+// unrevoked returns a list without the recorders that are revoked, or nil if none is left.
+func (r *roster) unrevoked(list *datedRecorders) *datedRecorders {
+	if list == nil {
+		return nil
+	}
+	rest := slices.DeleteFunc(slices.Clone(list.all), func(recorder *pb.Recorder) bool { return r.revoked[recorder.Name] })
+	if len(rest) == 0 {
+		return nil
+	}
+	return &datedRecorders{rest, list.read}
 }

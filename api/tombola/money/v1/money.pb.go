@@ -1210,8 +1210,10 @@ type Snapshot struct {
 	Arrears []*UnpaidOrder `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	// Since version 7.
 	RecordingStore *RecordingStore `protobuf:"bytes,120,opt,name=recording_store,json=recordingStore,proto3" json:"recording_store,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Since version 7. Each Caller.holder that a permitted command has had, in the order of their first.
+	Callers       []*v1.Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1443,6 +1445,13 @@ func (x *Snapshot) GetArrears() []*UnpaidOrder {
 func (x *Snapshot) GetRecordingStore() *RecordingStore {
 	if x != nil {
 		return x.RecordingStore
+	}
+	return nil
+}
+
+func (x *Snapshot) GetCallers() []*v1.Holder {
+	if x != nil {
+		return x.Callers
 	}
 	return nil
 }
@@ -2518,7 +2527,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xaa\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xd9\n" +
 	"\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
@@ -2553,7 +2562,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\brecovery\x183 \x01(\v2\x1a.tombola.money.v1.RecoveryR\brecovery\x12,\n" +
 	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x128\n" +
 	"\aarrears\x18\xbe\x01 \x03(\v2\x1d.tombola.money.v1.UnpaidOrderR\aarrears\x12I\n" +
-	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\"\xac\x06\n" +
+	"\x0frecording_store\x18x \x01(\v2 .tombola.money.v1.RecordingStoreR\x0erecordingStore\x12-\n" +
+	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\"\xac\x06\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -2786,34 +2796,35 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	52, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
 	14, // 61: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
 	5,  // 62: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	62, // 63: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	62, // 64: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	20, // 65: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 66: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	21, // 67: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	63, // 68: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
-	22, // 69: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	64, // 70: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	65, // 71: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	30, // 72: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	66, // 73: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	67, // 74: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	68, // 75: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	40, // 76: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	69, // 77: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	70, // 78: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	71, // 79: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
-	23, // 80: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	72, // 81: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	19, // 82: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	73, // 83: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	37, // 84: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	74, // 85: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	40, // 63: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	62, // 64: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	62, // 65: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	20, // 66: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 67: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	21, // 68: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
+	63, // 69: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	22, // 70: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	64, // 71: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	65, // 72: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	30, // 73: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	66, // 74: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	67, // 75: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	68, // 76: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	40, // 77: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	69, // 78: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	70, // 79: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	71, // 80: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	23, // 81: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	72, // 82: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	19, // 83: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	73, // 84: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	37, // 85: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	74, // 86: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	87, // [87:87] is the sub-list for method output_type
+	87, // [87:87] is the sub-list for method input_type
+	87, // [87:87] is the sub-list for extension type_name
+	87, // [87:87] is the sub-list for extension extendee
+	0,  // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
