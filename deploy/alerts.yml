@@ -1,4 +1,4 @@
-# Example Prometheus rules. They expect the jobs tombola-ledger, tombola-gateway, tombola-ingest and tombola-referee.
+# Example Prometheus rules. They expect the jobs tombola-ledger, tombola-gateway, tombola-ingest, tombola-referee and tombola-recorder.
 groups:
   - name: tombola-viewers
     rules:
@@ -6,6 +6,11 @@ groups:
         expr: sum(increase(tombola_gateway_segments_total{outcome="gap"}[5m])) > 0
         labels: {severity: page}
         annotations: {summary: "Segments became gaps. Look at workers, referees and the ledger."}
+      # It does not page, since any broadcaster whose uplink fails can leave a gap.
+      - alert: TombolaPlaylistGaps
+        expr: min(tombola_playlist_gap_age_seconds) < 300
+        labels: {severity: ticket}
+        annotations: {summary: "A playlist has a new gap, as after an outage of a gateway or the ledger. `tombola status` says whose fault it is."}
       - alert: TombolaRenditionsDropped
         expr: sum(rate(tombola_gateway_segments_total{outcome="partial"}[5m])) > 0.001 * sum(rate(tombola_gateway_segments_total[5m]))
         for: 5m
@@ -49,12 +54,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks the memory to hold all of its segments through an outage. Raise ingest.memory_mb, or add an ingest process."}
       - alert: TombolaGroupWithoutLeader
-        expr: max by (group) (tombola_replica_leading) == 0
+        expr: max by (group) (tombola_replica_leading) == 0 or absent(tombola_replica_leading)
         for: 15s
         labels: {severity: page}
         annotations: {summary: "Ledger group {{ $labels.group }} has no leader."}
       - alert: TombolaDrawsStopped
-        expr: max(changes(tombola_ledger_round[2m])) == 0 or absent(tombola_ledger_round)
+        expr: max(changes(tombola_ledger_round[2m])) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No round was drawn for two minutes."}

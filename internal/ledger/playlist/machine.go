@@ -40,6 +40,8 @@ type Outcome struct {
 	Results []Result
 	// Changed names each channel whose View changed, perhaps more than once.
 	Changed []string
+	// ShowedGap says that a playlist has a new gap.
+	ShowedGap bool
 	// Started names the channels that began a broadcast.
 	Started []string
 	// Told has the starts and ends that the webhook's service has now taken.
@@ -241,7 +243,11 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
 	m.keepForgotten(ch)
-	if ch.hasBroadcast() && ch.advance(m.now, m.version, func(e *Entry) { m.announceShown(ch, e) }) {
+	shown := func(e *Entry) {
+		out.ShowedGap = out.ShowedGap || e.Gap()
+		m.announceShown(ch, e)
+	}
+	if ch.hasBroadcast() && ch.advance(m.now, m.version, shown) {
 		out.Changed = append(out.Changed, ch.name)
 	}
 	m.forgetSeen(ch)
