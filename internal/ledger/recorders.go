@@ -73,6 +73,11 @@ func (s *service) trimFeeds() {
 func (s *service) ListRecorders(ctx context.Context, _ *pb.ListRecordersRequest) (*pb.ListRecordersResponse, error) {
 	s.roster.Forget(func(name string) bool { return s.machine.Revoked(proof.RoleRecorder, name) })
 	reply := &pb.ListRecordersResponse{Recorders: s.roster.Recorders()}
+	for _, h := range s.machine.AllRevoked() {
+		if h.Role == proof.RoleRecorder.String() {
+			reply.Revoked = append(reply.Revoked, h.Name)
+		}
+	}
 	if peerOf(ctx).Role == proof.RoleAdmin {
 		for _, name := range s.playlists.Active() {
 			if money.IsRecorded(s.machine.RecordedChannel(name).GetSettings()) {
