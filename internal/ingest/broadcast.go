@@ -80,7 +80,7 @@ type Broadcast struct {
 	// nonce, if not zero, is that of a start that failed, but may have taken effect. Under a new one, the connection would look like a replay.
 	nonce [16]byte
 	// gathered has the chunks so far of a first segment that must be whole to start it.
-	gathered *segmenter.Chunk
+	gathered *datedChunk
 	// A whole segment leaves when the last is done, or when it would be due in real time.
 	due time.Time
 	// realTime says that the segment which ended at lastCut took about its own duration to arrive.
@@ -271,30 +271,26 @@ func (b *Broadcast) Finish() error {
 	b.abandon(errAbandoned)
 	b.dropCutter()
 	b.held.Release()
+	b.activity.reading.Store(true) // Its silence goes on.
 	b.flights.Wait()
 	b.idle.Stop()
 
 	s := b.server
-	s.forget(b)
+	wasOnAir := b.onAir
+	b.leaveAir()
+	b.reportGone()
 	b.endStandby()
 
-	switch relieved := b.signOff(finished); {
-	case relieved:
-		cause = nil
-	case !b.onAir && finished:
+	switch {
+	case !wasOnAir && finished:
 		cause = cmp.Or(b.startRefused, unflushed, undecodable, b.dropped)
 	case finished:
-		cause = Persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
-			return s.Pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
-		})
-		cause = cmp.Or(cause, undecodable)
+		cause = cmp.Or(s.End(context.WithoutCancel(b.ctx), b.channel, b.current), undecodable)
 	}
 	if errors.Is(cause, ErrReleased) {
 		cause = nil
 	}
-	if b.onAir {
-		broadcasts.WithLabelValues(b.request.Protocol).Dec()
-	} else if cause != nil {
+	if !wasOnAir && cause != nil {
 		s.TurnAway(b.request, cause)
 		return cause
 	}
@@ -311,15 +307,6 @@ func (b *Broadcast) Finish() error {
 		s.Troubles.note(b.channel, cause, "broadcast broke off", "protocol", b.request.Protocol, "remote", b.request.Remote)
 	}
 	return cause
-}
-
-// forget notes that a broadcast is no longer on air.
-func (s *Server) forget(b *Broadcast) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.onAir[b.channel] == b {
-		delete(s.onAir, b.channel)
-	}
 }
 
 // Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.

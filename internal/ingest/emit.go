@@ -63,7 +63,7 @@ func (b *Broadcast) Leisure() time.Duration {
 // mayLeaveEarly reports whether a segment may take a position before it is whole.
 func (b *Broadcast) mayLeaveEarly() bool {
 	waited := time.Since(b.lastCut)
-	if b.rivalled && !b.onAir && !b.rivalIsSilent() {
+	if b.standby.active.Load() || b.rivalled && !b.onAir && !b.rivalIsSilent() {
 		return false
 	}
 	if b.last == nil || closed(b.last.Done) {
@@ -73,6 +73,15 @@ func (b *Broadcast) mayLeaveEarly() bool {
 	return b.realTime && (b.last.accepted.Load() || !b.last.refused.Load() && waited >= verdictWait)
 }
 
+// A datedChunk has passed the limit on speed, and its header has its date.
+type datedChunk struct {
+	segmenter.Chunk
+	// ingested is when a whole segment's 6 s began, or zero if they have not. unread is how long it had lain unread by then.
+	ingested time.Time
+	unread   time.Duration
+}
+
+// emit takes each chunk from the cutter, whatever the encoder's role.
 func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	b.upload.describe(false)
 	switch cause := context.Cause(b.ctx); {
@@ -82,14 +91,14 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	case b.startRefused != nil:
 		err = b.startRefused
 	case !b.onAir:
-		err = b.takeOver(c)
+		err = b.takeOffAir(b.paceAndDate(c))
 	case c.Header != nil:
 		b.abandon(errAbandoned)
-		err = b.launch(c, time.Now())
+		err = b.launch(b.paceAndDate(c))
 	case b.growing == nil:
 		err = errAbandoned
 	default:
-		err = b.extend(b.growing, c)
+		err = b.extend(b.growing, b.paceAndDate(c))
 	}
 	if err != nil {
 		b.abandon(fmt.Errorf("%w: %w", errAbandoned, err))
@@ -97,37 +106,67 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	return err
 }
 
-// launch submits a segment with its first chunk. In real time it never waits. A stream that is ahead goes one whole segment
-// at a time, so that it takes no more of the workers than they can finish in time.
-func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
-	b.idle.Stop()
-	defer b.expectMore()
+// paceAndDate holds back a stream that is too fast, and dates a segment at its first chunk.
+func (b *Broadcast) paceAndDate(c segmenter.Chunk) datedChunk {
+	if c.Header != nil {
+		header := *c.Header
+		date, setBack := b.clock.date(time.Now().UnixMilli()-int64(c.Ms), !header.Discontinuity)
+		// A playlist's dates can go back only at a discontinuity.
+		header.Channel, header.Time, header.Discontinuity = b.channel, date, header.Discontinuity || setBack
+		c.Header = &header
+	}
 	if c.Last {
+		b.clock.end(c.Ms)
 		b.unpacedMs += int(max(c.Ms, minCostMs))
 	}
+	if c.Header != nil {
+		b.keepPace()
+	}
+	return datedChunk{Chunk: c}
+}
+
+func (b *Broadcast) keepPace() {
+	defer b.holdBack()()
 	cost := b.excuse.discount(b.unpacedMs, b.server.present(), b.realTime)
 	b.unpacedMs = 0
 	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
-	if p := b.request.Protocol; (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
+	if p := b.request.Protocol; b.onAir && (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
 		b.server.Report(b.channel, errAhead)
 	}
 	_ = b.pace.WaitN(b.ctx, cost) // A stopped broadcast has little left.
-	if wait := time.Until(b.due); c.Last && b.last != nil && wait > 0 {
+}
+
+// holdBack marks a wait in which no input is read. That is no idleness of the encoder, and no sign of real time.
+func (b *Broadcast) holdBack() (release func()) {
+	began := time.Now()
+	b.idle.Stop()
+	return func() {
+		b.lastCut = b.lastCut.Add(time.Since(began))
+		b.expectMore()
+	}
+}
+
+// awaitTurn never waits in real time. A stream that is ahead goes one whole segment at a time,
+// so that it takes no more of the workers than they can finish in time. A segment whose 6 s have begun cannot wait for that.
+func (b *Broadcast) awaitTurn(c datedChunk) {
+	defer b.holdBack()()
+	if wait := time.Until(b.due); c.Last && c.ingested.IsZero() && b.last != nil && wait > 0 {
 		select {
 		case <-b.last.Done:
 		case <-time.After(wait):
 		}
 	}
 	b.slots <- struct{}{}
-	b.lastCut = b.lastCut.Add(time.Since(arrived)) // Being held back is no sign of real time.
+}
 
+// launch submits a segment with its first chunk.
+func (b *Broadcast) launch(c datedChunk) error {
+	b.awaitTurn(c)
+	defer b.expectMore()
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
 	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
 	f.part, f.noted = b.upload.newPart(), b.upload.resumed
-	date, setBack := b.clock.date(arrived.UnixMilli()-int64(c.Ms), !c.Header.Discontinuity)
-	// A playlist's dates can go back only at a discontinuity.
-	f.header.Channel, f.header.Time, f.header.Discontinuity = b.channel, date, f.header.Discontinuity || setBack
 	if c.Last {
 		f.memory = b.held.Split(len(c.Data))
 		b.place(f)
@@ -152,7 +191,7 @@ func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 }
 
 // startStream makes room for a segment a little larger than the last few, so that it is seldom copied as it grows.
-func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
+func (b *Broadcast) startStream(f *Flight, c datedChunk) error {
 	f.memory = b.server.Memory.Hold(b.channel)
 	size := max(len(c.Data), b.lastBytes*9/8)
 	if f.memory.Resize(size) != nil {
@@ -169,7 +208,7 @@ func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
 	return nil
 }
 
-func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
+func (b *Broadcast) extend(f *Flight, c datedChunk) error {
 	if c.Last {
 		// The key may have been rotated since the header.
 		if _, err := b.server.Pipeline.Authorize(b.ctx, b.request); errors.Is(err, ErrUnauthorized) {
@@ -190,7 +229,7 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 	}
 	_ = f.memory.Resize(f.stream.Memory()) // It does not grow.
 	if c.Last {
-		b.growing, b.unpacedMs = nil, int(max(c.Ms, minCostMs))
+		b.growing = nil
 		f.memory.Release()
 		b.seal(f)
 		b.expectMore()
@@ -198,19 +237,25 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 	return nil
 }
 
-// trailer starts a segment's 6 s.
-func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
+// startDeadline starts the 6 s of a segment that has ended.
+func (b *Broadcast) startDeadline(c *datedChunk) {
 	now, length := time.Now(), time.Duration(c.Ms)*time.Millisecond
-	ingested, unread := b.ingested(length)
+	c.ingested, c.unread = b.ingested(length)
 	b.realTime, b.lastCut = inRealTime(now.Sub(b.lastCut), length), now
-	b.clock.end(c.Ms)
+}
+
+func (b *Broadcast) trailer(f *Flight, c datedChunk) segment.Trailer {
+	if c.ingested.IsZero() {
+		b.startDeadline(&c)
+	}
+	ingested, length := c.ingested, time.Duration(c.Ms)*time.Millisecond
 	b.due = ingested.Add(b.lead(ingested) + max(length, minCostMs*time.Millisecond))
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	// The segment before may have been lost since this one began.
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
-	f.unread = unread
+	f.unread = c.unread
 	b.unanswered.Sent(f.name(), ingested)
 	end := segment.Trailer{Ingested: ingested}
 	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}

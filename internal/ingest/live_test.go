@@ -88,7 +88,7 @@ func TestAnEncoderIsToldOfAnEmptyAccount(t *testing.T) {
 	tap, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer tap.Close()
-	cmd, killed := encoder(t, "rtmp://"+tap.Addr().String()+"/live/"+key)
+	cmd, killed := encoder(t, "-rtmp_flashver FMLE/3.0 rtmp://"+tap.Addr().String()+"/live/"+key)
 	near, err := tap.Accept()
 	require.NoError(t, err)
 	defer near.Close()
@@ -107,6 +107,31 @@ func TestAnEncoderIsToldOfAnEmptyAccount(t *testing.T) {
 	await(t, "the broadcast to go on", func() bool { return len(refused) > 3 })
 	require.NoError(t, cmd.Process.Kill())
 	killed()
+}
+
+// It may have closed its socket, with the end of a film still unsent. Its system drops that if any byte comes.
+func TestFFmpegIsSentNoWarning(t *testing.T) {
+	t.Parallel()
+	refused := make(chan struct{}, 200)
+	w := newWorld(t, &pipeline{submit: func(submitted) error { refused <- struct{}{}; return ingest.ErrNoFunds }})
+	tap, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer tap.Close()
+	cmd, killed := encoder(t, "rtmp://"+tap.Addr().String()+"/live/"+key)
+	near, err := tap.Accept()
+	require.NoError(t, err)
+	defer near.Close()
+	far, err := net.Dial("tcp", w.rtmp)
+	require.NoError(t, err)
+	go io.Copy(far, near) //nolint:errcheck // It ends with the test.
+	told := make(chan []byte)
+	go func() { all, _ := io.ReadAll(io.TeeReader(far, near)); told <- all }()
+
+	await(t, "some refusals", func() bool { return len(refused) > 3 })
+	require.NoError(t, cmd.Process.Kill())
+	killed()
+	require.NoError(t, far.Close())
+	require.NotContains(t, string(<-told), "warning")
 }
 
 // gosrt alone would discard the last 120 ms, and could not tell this end from a lost connection.

@@ -13,10 +13,14 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/process/pause"
 )
 
-// This file reports all of a process's RTMP and SRT encoders to the ledger in one call, and gives each standby its answer.
+// This file reports all of a process's streams to the ledger in one call, and gives each standby its answer.
+
+// questionTimeout allows for a new connection over a slow link.
+const questionTimeout = 4 * time.Second
 
 // ErrEndedByOrder stops the encoders of a channel that was ended or suspended.
 var ErrEndedByOrder = Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
@@ -40,9 +44,12 @@ type reported struct {
 	ends atomic.Pointer[uint64]
 
 	// The reporter's lock guards the rest.
-	sequence                   uint64
-	silent, steady, unreported time.Duration
-	watch                      standby.Watch
+	sequence, lastBroadcast uint64
+	unreported              time.Duration
+	flow                    standby.Flow
+	// frequent says that a publisher has heard of a standby.
+	frequent bool
+	watch    standby.Watch
 }
 
 // An activity is what a broadcast's input shows to other goroutines.
@@ -55,7 +62,7 @@ type activity struct {
 
 // startReports returns nil if the broadcast cannot be reported, and so cannot be a standby.
 func (s *Server) startReports(b *Broadcast) *reported {
-	if p := b.request.Protocol; s.ReportEncoders == nil || p != ProtocolRTMP && p != ProtocolSRT {
+	if s.ReportEncoders == nil || b.request.Protocol == ProtocolHTTP {
 		return nil
 	}
 	r, e := &s.reporter, &reported{broadcast: b, request: b.request, id: rand.Uint64() | 1}
@@ -70,6 +77,27 @@ func (s *Server) startReports(b *Broadcast) *reported {
 	}
 	r.encoders[b.channel] = append(r.encoders[b.channel], e)
 	return e
+}
+
+// reportGone ends an encoder's reports. If the last is lost, the lack of more says the same.
+func (b *Broadcast) reportGone() {
+	if b.reported == nil {
+		return
+	}
+	last := b.server.stopReports(b.reported)
+	if last.Moving = b.standby.moving; last.Broadcast != 0 || b.standby.active.Load() {
+		_, _ = b.server.report(context.Background(), standby.Pause, last)
+	}
+}
+
+// ReportRefused tells a channel's standbys that its sender is still there, if a segment was refused for the network's or the account's sake.
+// It is for senders that nothing else reports. An upload's broadcast is 0.
+func (s *Server) ReportRefused(channel string, broadcast uint64, refusal error) {
+	if s.ReportEncoders != nil && (Curable(refusal) || OutOfMemory(refusal)) {
+		go func() {
+			_, _ = s.report(context.Background(), standby.Pause, &pb.EncoderReport{Channel: channel, Broadcast: broadcast, Refused: true})
+		}()
+	}
 }
 
 // stopReports returns the encoder's last report.
@@ -104,7 +132,7 @@ func (s *Server) runReports() {
 }
 
 func (s *Server) sendReports(reports []*pb.EncoderReport) {
-	statuses, err := s.report(context.Background(), reports...)
+	statuses, err := s.report(context.Background(), standby.Pause, reports...)
 	r := &s.reporter
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -132,6 +160,9 @@ func (r *reporter) tick(paused, publisher bool) (reports []*pb.EncoderReport, ru
 			e.measure(paused)
 			if e.due(publisher) {
 				reports = append(reports, e.report())
+				if publisher && e.lastBroadcast != 0 {
+					reports = append(reports, &pb.EncoderReport{Channel: e.request.Channel}) // It asks whether there is a standby.
+				}
 			}
 		}
 	}
@@ -142,16 +173,8 @@ func (r *reporter) tick(paused, publisher bool) (reports []*pb.EncoderReport, ru
 // measure counts in ticks, so a pause of this process is no silence of the encoder.
 func (e *reported) measure(paused bool) {
 	input := &e.broadcast.activity
-	if input.gotFrame.Swap(false) {
-		e.silent = 0
-	} else if input.reading.Load() {
-		e.silent += standby.ReportEvery
-	}
-	e.steady += standby.ReportEvery
+	e.flow.Tick(input.gotFrame.Swap(false), input.reading.Load(), paused)
 	e.unreported += standby.ReportEvery
-	if paused || e.silent > standby.Pause {
-		e.steady = 0
-	}
 	if e.broadcast.Number() != 0 {
 		e.watch = standby.Watch{}
 	}
@@ -161,7 +184,7 @@ func (e *reported) due(publisher bool) bool {
 	if e.broadcast.Number() == 0 {
 		return e.broadcast.standby.active.Load()
 	}
-	return !publisher || e.silent > standby.Pause || e.unreported >= standby.PublisherReportEvery
+	return !publisher || e.frequent || e.flow.Silent > standby.Pause || e.lastBroadcast != e.broadcast.Number() || e.unreported >= standby.PublisherReportEvery
 }
 
 // ended reports whether the channel has been ended or suspended since the encoder came.
@@ -171,10 +194,10 @@ func (e *reported) ended(status *pb.AirStatus) bool {
 }
 
 func (e *reported) report() *pb.EncoderReport {
-	e.sequence, e.unreported = e.sequence+1, 0
+	e.sequence, e.lastBroadcast, e.unreported = e.sequence+1, e.broadcast.Number(), 0
 	return &pb.EncoderReport{
-		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.broadcast.Number(), SilentMs: uint32(e.silent.Milliseconds()),
-		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote,
+		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.lastBroadcast, SilentMs: uint32(e.flow.Silent.Milliseconds()),
+		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent,
 	}
 }
 
@@ -182,20 +205,24 @@ func (e *reported) observe(status *pb.AirStatus) {
 	b, now := e.broadcast, time.Now()
 	switch {
 	case !b.standby.active.Load():
+		// A status with no encoders answers a standby in this very process.
+		e.frequent = b.server.Publisher && (len(status.Encoders) != 1 || status.Incomplete)
 	case e.ended(status):
 		b.stop(ErrEndedByOrder)
+	case e.watch.Surplus(now, e.id, status):
+		b.stop(errTooManyStandbys)
 	default:
-		b.standby.cue.Store(&datedCue{e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Steady: e.steady}, status), now})
+		b.standby.cue.Store(&datedCue{e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Flow: e.flow}, status), now})
 	}
 }
 
-// report returns no answer that is too old to act on.
-func (s *Server) report(ctx context.Context, reports ...*pb.EncoderReport) ([]*pb.AirStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, standby.Pause)
+// report returns no answer that took longer than the timeout, as one may after a pause.
+func (s *Server) report(ctx context.Context, timeout time.Duration, reports ...*pb.EncoderReport) ([]*pb.AirStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	sent := time.Now()
 	answer, err := s.ReportEncoders(ctx, &pb.EncoderReports{Reports: reports})
-	if time.Since(sent) >= standby.Pause {
+	if time.Since(sent) >= timeout {
 		return nil, context.DeadlineExceeded
 	}
 	return answer.GetStatuses(), err
@@ -203,9 +230,22 @@ func (s *Server) report(ctx context.Context, reports ...*pb.EncoderReport) ([]*p
 
 // askStatus returns a channel's status, with its encoders, once those reports have been noted.
 func (s *Server) askStatus(ctx context.Context, channel string, reports ...*pb.EncoderReport) (*pb.AirStatus, error) {
-	statuses, err := s.report(ctx, append(reports, &pb.EncoderReport{Channel: channel})...)
-	if err != nil || len(statuses) == 0 {
+	switch statuses, err := s.report(ctx, questionTimeout, append(reports, &pb.EncoderReport{Channel: channel})...); {
+	case errors.Is(err, ErrUnauthorized):
+		return nil, errKeyRefused
+	case err != nil || len(statuses) == 0:
 		return nil, fmt.Errorf("%w: the ledger did not say which encoder is on air", ErrUnavailable)
+	default:
+		return statuses[len(statuses)-1], nil
 	}
-	return statuses[len(statuses)-1], nil
+}
+
+// awaitStatus is askStatus, again and again for so long while there is no answer.
+func (s *Server) awaitStatus(ctx context.Context, patience time.Duration, channel string, reports ...*pb.EncoderReport) (*pb.AirStatus, error) {
+	for began := s.present(); ; {
+		status, err := s.askStatus(ctx, channel, reports...)
+		if !errors.Is(err, ErrUnavailable) || s.awakeSince(began) >= patience || !pace.Sleep(ctx, retryPause) {
+			return status, err
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -23,6 +24,8 @@ const (
 	rivalCheck  = 250 * time.Millisecond
 	// silentAfter is longer than input is ever left unread.
 	silentAfter = 400 * time.Millisecond
+	// electionTime is how long a newcomer asks who is on air.
+	electionTime = 2500 * time.Millisecond
 )
 
 // These refuse a start for now.
@@ -34,36 +37,29 @@ var (
 	ErrHeavyStart = errors.New("another sender is on air, and this one's bitrate is over the channel's cap; it can take the channel with a segment that is within it")
 )
 
-// takeOver goes on air with a segment, and launches that. One that has lain unread may be a dead sender's, and one
-// without pictures may never get any. If the playlist group will not have it, the next is tried.
-func (b *Broadcast) takeOver(c segmenter.Chunk) error {
-	if b.standby.active.Load() {
-		return b.keepSpare(c)
-	}
+// takeOffAir takes a chunk of a broadcast that is not on air: a newcomer's, or a standby's.
+func (b *Broadcast) takeOffAir(c datedChunk) error {
 	if so := b.gathered; c.Header == nil && so != nil {
 		c.Header, c.Data = so.Header, append(so.Data, c.Data...)
 		if b.gathered = &c; !c.Last {
 			return nil
 		}
 	} else if c.Header == nil {
-		return errAbandoned
+		return nil // Its segment began on air.
 	}
-	b.gathered = nil
-	b.idle.Stop()
-	defer b.expectMore()
-	now, length := b.server.present(), time.Duration(c.Ms)*time.Millisecond
-	unread := b.backlog.unread(now, length)
-	err := error(playlist.ErrStale)
-	if b.request.Flaw = flawOf(b.cutter); unread < deadlines.Gap {
-		err = b.server.Preview(context.WithoutCancel(b.ctx), &b.request, c)
+	if b.gathered = nil; b.standby.active.Load() {
+		return b.keepSpare(c)
 	}
-	if err == nil {
-		err = b.arrive(Start{Unread: unread, First: &c})
-	}
-	b.heldSince(now, c)
+	return b.takeOver(c)
+}
+
+// takeOver puts a newcomer on air with a segment. One that has lain unread may be a dead sender's, and one
+// without pictures may never get any. If the playlist group will not have it, the next is tried.
+func (b *Broadcast) takeOver(c datedChunk) error {
+	err := b.startWith(c, b.arrive)
 	switch notYet := b.mayStartLater(err); {
 	case err == nil:
-		return b.launch(c, now.At)
+		return b.launch(c)
 	case errors.Is(err, errStandby):
 		b.tell(err)
 		b.standBy()
@@ -71,7 +67,7 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
 		b.gathered = &c
 	case notYet:
-		b.backlog.end(b.server.present(), length)
+		b.backlog.end(b.server.present(), time.Duration(c.Ms)*time.Millisecond)
 		if errors.Is(err, playlist.ErrStale) {
 			err = errStaleStart
 		}
@@ -83,6 +79,64 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 		b.stop(err)
 	}
 	return b.startRefused
+}
+
+// startWith is a stream's one way on air. first is the segment that it will begin with, and why is asked once that has passed its preview.
+func (b *Broadcast) startWith(first datedChunk, why func() (playlist.Switch, error)) error {
+	defer b.holdBack()()
+	now := b.server.present()
+	defer b.heldSince(now, first)
+	unread := first.unread
+	if first.ingested.IsZero() {
+		unread = b.backlog.unread(now, time.Duration(first.Ms)*time.Millisecond)
+	}
+	if unread >= deadlines.Gap {
+		return playlist.ErrStale
+	}
+	b.flights.Wait() // Those of its last time on air read the request.
+	b.request.Flaw = flawOf(b.cutter)
+	if err := b.server.Preview(context.WithoutCancel(b.ctx), &b.request, first.Chunk); err != nil {
+		return err
+	}
+	reason, err := why()
+	if err != nil {
+		return err
+	}
+	start := Start{Unread: unread, First: &first.Chunk, Switch: reason}
+	if err := b.request.RefuseFailback(start.Switch.Reason); err != nil {
+		return err
+	}
+	start.Switch.Backup, start.Switch.Reports = b.request.Backup, b.reported != nil && !b.server.Publisher
+	if b.standby.active.Load() {
+		start.BarEnds = b.reported.ends.Load()
+	}
+	return b.goOnAir(start)
+}
+
+// RefuseFailback returns the Flaw of a primary that would take its channel back. The backup is doing well, so only a sound segment may replace it.
+func (r *Request) RefuseFailback(reason playlist.Reason) error {
+	if reason == playlist.Failback {
+		return r.Flaw
+	}
+	return nil
+}
+
+// arrive says why a newcomer goes on air, or returns errStandby. If the ledger does not say who is on air, the newest wins.
+func (b *Broadcast) arrive() (why playlist.Switch, _ error) {
+	if b.reported == nil {
+		return why, nil
+	}
+	status, err := b.server.awaitStatus(context.WithoutCancel(b.ctx), electionTime, b.channel)
+	if err != nil {
+		return why, nil //nolint:nilerr // Its Start says what is amiss.
+	}
+	b.reported.ends.CompareAndSwap(nil, &status.Ends)
+	reason, standsBy := standby.Arrive(status)
+	// A pipe may be a file, which a standby would throw away.
+	if standsBy && b.request.Protocol != ProtocolPipe {
+		return why, errStandby
+	}
+	return playlist.Switch{Reason: reason}, nil
 }
 
 // mayStartLater reports whether a later segment may begin the broadcast, after a first one has failed to.
@@ -152,7 +206,7 @@ func (b *Broadcast) setOnAir(started playlist.Broadcast) {
 	b.current = started
 	b.mu.Unlock()
 	b.onAir = true
-	b.request.Admitted, b.request.Session, b.request.Flaw = false, 0, nil // A restart is judged afresh.
+	b.request.Admitted, b.request.Session, b.request.Connection, b.request.Flaw = false, 0, 0, nil // A restart is judged afresh.
 	b.log.Info("broadcast started", "position", started.Next)
 	broadcasts.WithLabelValues(b.request.Protocol).Inc()
 
@@ -182,10 +236,9 @@ func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Br
 		started, err = b.server.Pipeline.Start(ctx, start)
 		return err
 	})
-	if err == nil {
+	// The playlist group fences a nonce for good once its broadcast has been replaced.
+	if err == nil || errors.Is(err, playlist.ErrFenced) {
 		b.nonce = [16]byte{}
-	} else if errors.Is(err, playlist.ErrReplayed) {
-		err = fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
 	return started, err
 }

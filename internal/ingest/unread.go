@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -78,13 +77,13 @@ func (l *backlog) end(now Arrival, length time.Duration) time.Duration {
 	return l.behind
 }
 
-// heldSince notes that nothing has been read since a chunk was cut. The rest of its segment had yet to come. A pipe's writer just waits.
-func (b *Broadcast) heldSince(cut Arrival, c segmenter.Chunk) {
+// heldSince notes that nothing has been read since a chunk was cut. The rest of its segment had yet to come. A new pipe's writer just waits.
+func (b *Broadcast) heldSince(cut Arrival, c datedChunk) {
 	held := b.server.awakeSince(cut)
 	if !c.Last {
 		held -= time.Duration(c.Header.NominalMs-min(c.Ms, c.Header.NominalMs)) * time.Millisecond
 	}
-	if b.request.Protocol != ProtocolPipe {
+	if b.request.Protocol != ProtocolPipe || b.standby.active.Load() {
 		b.backlog.held += max(held, 0)
 	}
 }

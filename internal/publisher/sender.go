@@ -130,7 +130,8 @@ func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadc
 		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
 	}
 	var media []byte
-	if c := start.First; c != nil {
+	// A failover spares nobody by a preview, and its segment has no time to cross the uplink twice.
+	if c := start.First; c != nil && start.Switch.Reason != playlist.Failover {
 		media, asked.Preview = c.Data, &push.Preview{Header: canon.Marshal(c.Header), Bytes: uint32(len(c.Data))}
 		if c.Last {
 			asked.Preview.Frames, asked.Preview.Ms = c.Frames, c.Ms

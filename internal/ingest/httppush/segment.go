@@ -77,6 +77,10 @@ func (s *server) submitBody(r *http.Request, from sender, progress *progress) (r
 	case b.header.Channel != channel:
 		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, b.header.Channel)
 	}
+	if !s.delegated() {
+		broadcast := b.header.Broadcast
+		defer func() { s.ReportRefused(channel, broadcast, err) }()
+	}
 	if err := s.gateway.CheckRoom(&b.header.Header); err != nil {
 		return ingest.Result{}, err
 	}

@@ -100,6 +100,9 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.
 	}
 	why := playlist.Switch{Reason: playlist.Reason(body.Reason), Replaces: body.Replaces, Backup: body.Backup}
+	if err := request.RefuseFailback(why.Reason); err != nil {
+		return push.Broadcast{}, err
+	}
 	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, BarEnds: body.Ends})
 	if errors.Is(err, playlist.ErrStale) {
 		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
@@ -123,21 +126,24 @@ func (s *server) readPreview(channel string, p *push.Preview, media io.Reader) (
 }
 
 func (s *server) pushEnd(w http.ResponseWriter, r *http.Request) {
-	if err := s.endSigned(w, r); err != nil {
+	progress := s.startProgress(w, r)
+	defer progress.stop()
+	err := s.endSigned(w, r, progress)
+	if progress.stop(); err != nil {
 		ingest.Refuse(w, err)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
+func (s *server) endSigned(w http.ResponseWriter, r *http.Request, content *progress) error {
 	from, err := s.authorizePush(w, r)
 	if err != nil {
 		return err
 	}
 	channel := from.Channel
 	var body push.End
-	if _, err := readJSON(r.Body, &body); err != nil {
+	if _, err := readJSON(content, &body); err != nil {
 		return err
 	}
 	if err := s.Limits.Acquire(channel); err != nil {
@@ -148,5 +154,7 @@ func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
 	if err := s.checkOrder(r.Context(), channel, &order, &order.Signed, body.Signature); err != nil {
 		return err
 	}
-	return s.Pipeline.End(r.Context(), channel, body.Number, body.Next)
+	content.submitted(channel, 0)
+	// A publisher may not outlast the wait for a standby.
+	return s.End(context.WithoutCancel(r.Context()), channel, playlist.Broadcast{Number: body.Number, Next: body.Next})
 }

@@ -173,7 +173,10 @@ func (c *Conn) report(level, code, description string) error {
 
 // Warn tells the encoder of trouble that the broadcast will outlive.
 func (c *Conn) Warn(cause error) {
-	_ = c.report("warning", "NetStream.Publish.Idle", cause.Error())
+	// ffmpeg prints no warning. As in greet, one that came after it had closed would cost the end of its stream.
+	if !c.caller.ffmpeg {
+		_ = c.report("warning", "NetStream.Publish.Idle", cause.Error())
+	}
 }
 
 // Fail tells the encoder why its broadcast is refused or stopped.

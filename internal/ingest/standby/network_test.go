@@ -2,10 +2,12 @@ package standby_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,10 +20,9 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/version"
-	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -49,12 +50,18 @@ type network struct {
 	// starts has the encoder of each broadcast.
 	starts []string
 	listed []listing
+	// closings counts the Ends that took effect.
+	closings int
 }
 
 type listing struct {
 	encoder string
 	at      time.Time
 	length  time.Duration
+	// Its first frame is so far into the stream of its sender, and was given this date.
+	sender *encoder
+	from   time.Duration
+	date   time.Time
 }
 
 func simulate(t *testing.T, story func(*testing.T, *network)) {
@@ -97,6 +104,19 @@ func (n *network) bar(suspended bool) {
 	n.apply(&pb.Command{Op: &pb.Command_Bar{Bar: &pb.Bar{Ends: n.ends, Suspended: suspended}}})
 }
 
+func (n *network) endsSoFar() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.ends
+}
+
+// history returns what has been listed, and how often the playlist has been closed.
+func (n *network) history() (_ []listing, closings int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Clone(n.listed), n.closings
+}
+
 // requireStarts checks whose each broadcast so far was.
 func (n *network) requireStarts(encoders ...string) {
 	n.t.Helper()
@@ -119,68 +139,6 @@ func (n *network) watch(d time.Duration) (longest, missing time.Duration) {
 		longest, missing, last = max(longest, l.at.Sub(last)), missing+l.at.Sub(last)-l.length, l.at
 	}
 	return max(longest, time.Since(last)), missing
-}
-
-// An encoder has a process of its own, for which it is the Pipeline.
-type encoder struct {
-	ingesttest.Lenient
-	*network
-	name string
-	// cutOff is its process's loss of every gateway. To the others, that is its death.
-	silent, cutOff atomic.Bool
-	end            context.CancelCauseFunc
-	// cause is why it was disconnected, once done is closed.
-	done  chan struct{}
-	cause error
-}
-
-func (n *network) connect(name string, backup bool) *encoder {
-	ctx, end := context.WithCancelCause(context.Background())
-	e := &encoder{network: n, name: name, end: end, done: make(chan struct{})}
-	n.encoders = append(n.encoders, e)
-	server := ingest.NewServer(e)
-	server.ReportEncoders = e.report
-	b, err := server.Begin(context.Background(), ingest.Request{StreamKey: channel + ".key", Protocol: ingest.ProtocolSRT, Backup: backup, Ends: n.ends})
-	require.NoError(n.t, err)
-	pieces := make(chan []byte, 1<<12)
-	var ended error
-	go func() {
-		e.send(ctx, pieces)
-		ended = context.Cause(ctx)
-		close(pieces)
-	}()
-	go func() {
-		b.Feed(func() error { return b.ReadTS(nil, pieces, &ended) })
-		end(nil)
-		e.cause = b.Finish()
-		close(e.done)
-	}()
-	return e
-}
-
-func (e *encoder) send(ctx context.Context, pieces chan<- []byte) {
-	const perSegment = 20
-	for position := uint64(0); ; position++ {
-		data, _ := filler.Source(1, position, 16<<10, 2000)
-		for i := range perSegment {
-			for time.Sleep(2 * time.Second / perSegment); e.silent.Load() && ctx.Err() == nil; {
-				time.Sleep(10 * time.Millisecond)
-			}
-			if ctx.Err() != nil {
-				return
-			}
-			pieces <- data[i*len(data)/perSegment : (i+1)*len(data)/perSegment]
-		}
-	}
-}
-
-func (e *encoder) connected() bool {
-	select {
-	case <-e.done:
-		return false
-	default:
-		return true
-	}
 }
 
 func (e *encoder) reach() error {
@@ -211,10 +169,10 @@ func (e *encoder) call(cmd *pb.Command) (playlist.Result, error) {
 	switch {
 	case result.Refusal != 0:
 		return result, result.Refusal
-	case cmd.GetStart() != nil:
+	case cmd.GetStart() != nil && int(result.Broadcast.Number) > len(e.starts):
 		e.starts = append(e.starts, e.name)
-	case cmd.GetDecide() != nil && !result.Entry.Gap():
-		e.listed = append(e.listed, listing{e.name, time.Now(), time.Duration(result.Entry.DurationMs) * time.Millisecond})
+	case cmd.GetEnd() != nil:
+		e.closings++
 	}
 	return result, nil
 }
@@ -227,9 +185,19 @@ func (e *encoder) Authorize(context.Context, ingest.Request) (string, error) {
 }
 
 func (e *encoder) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	if run := e.beforeStart.Swap(nil); run != nil {
+		(*run)()
+	}
 	sender := playlist.Sender{Follows: s.Follows, Gone: s.Gone, Ends: s.Ends, Switch: s.Switch}
-	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()), Sender: sender.Proto()}
+	if e.publisher { // It is admitted only now.
+		sender.Ends = *cmp.Or(s.BarEnds, new(e.endsSoFar()))
+	}
+	start := &pb.Start{Nonce: s.Nonce[:], Ladder: playlist.LadderProto(proof.DefaultLadder()), Sender: sender.Proto(), UploadEpoch: s.UploadEpoch}
 	result, err := e.call(&pb.Command{Op: &pb.Command_Start{Start: start}})
+	if err == nil && e.losesNextAnswer.Swap(false) {
+		e.cutOff.Store(true)
+		return playlist.Broadcast{}, ingest.ErrUnavailable
+	}
 	return result.Broadcast, err
 }
 
@@ -243,7 +211,7 @@ func (e *encoder) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, 
 		return ingest.Result{}, ingest.ErrNoFunds
 	}
 	digest := proof.Sum(fmt.Append(nil, s.Header))
-	seg := &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest[:], DurationMs: s.Header.NominalMs}
+	seg := &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest[:], DurationMs: s.Header.NominalMs, Part: s.UploadPart().Proto()}
 	if _, err := e.call(&pb.Command{Op: &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}}); err != nil {
 		return ingest.Result{}, err
 	}
@@ -252,12 +220,39 @@ func (e *encoder) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, 
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	seg.DurationMs = whole.Source.DurationMs
-	if _, err := e.call(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: seg}}}); err != nil {
+	seg.DurationMs, seg.Part = whole.Source.DurationMs, s.UploadPart().Proto()
+	if _, err := e.call(&pb.Command{AgeMs: uint32(time.Since(whole.Ingested).Milliseconds()), Op: &pb.Command_Open{Open: &pb.Open{Segment: seg}}}); err != nil {
 		return ingest.Result{}, err
 	}
 	time.Sleep(transcoding)
 	made := &pb.Listing{Proof: digest[:], Renditions: []*pb.Rendition{{Name: "720p"}}}
-	_, err = e.call(&pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: made, Until: 1 << 40}}})
-	return ingest.Result{}, err
+	decided, err := e.call(&pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: made, Until: 1 << 40}}})
+	if err != nil || decided.Entry.Gap() {
+		return ingest.Result{Gap: err == nil}, err
+	}
+	info, err := mpegts.Scan(whole.Data)
+	assert.NoError(e.t, err)
+	first := info.Video.Units[len(info.Video.Units)-int(whole.Source.Frames)].PTS.Sub(0) / mpegts.TicksPerMs
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.listed = append(e.listed, listing{
+		e.name, time.Now(), time.Duration(seg.DurationMs) * time.Millisecond, e, time.Duration(first) * time.Millisecond, time.UnixMilli(int64(s.Header.Time)),
+	})
+	return ingest.Result{}, nil
 }
+
+func (e *encoder) Preview(context.Context, *proof.Header, []byte, *proof.Source) error {
+	if err := e.reach(); err != nil || !e.overLimit.Load() {
+		return err
+	}
+	return ingest.ErrOverLimit
+}
+
+func (e *encoder) ClaimUploads(_ context.Context, _ string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	result, err := e.call(&pb.Command{Op: &pb.Command_UploadClaim{UploadClaim: claim.Proto()}})
+	return result.Uploads, err
+}
+
+func (*encoder) Heir(context.Context, string) (name, url string) { return "", "" }
+
+func (*encoder) Forward(string, *http.Request) (*http.Response, error) { return nil, io.ErrClosedPipe }

@@ -5,6 +5,7 @@
 package standby
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
@@ -18,25 +19,53 @@ const (
 	SilentAfter = 3 * time.Second
 	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
 	LostAfter = 1500 * time.Millisecond
-	// PublisherReportEvery is how often a publisher reports an encoder that is on air, if at all. It may show no pulse for publisherLostAfter.
+	// PublisherReportEvery is how often a publisher reports an encoder that has no standby, if at all. It may show no pulse for publisherLostAfter.
 	PublisherReportEvery = 2 * time.Second
 	publisherLostAfter   = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
 	HoldFor = time.Minute
-	// SteadyAfter is how long the primary and its process must have run without a Pause to take the channel back.
+	// SteadyAfter is how long the primary and its process must have run without a failure to take the channel back.
 	SteadyAfter = 20 * time.Second
 	// Pause is the shortest break in frames, or in the leader's answers, that counts as one.
 	Pause = time.Second
 	// outageGrace lets the process on air find the leader again, after the standby's own has.
-	outageGrace = 4 * time.Second
+	outageGrace = playlist.RosterFillsIn
+	// ReliefWithin is how long a sender that has finished keeps the playlist open for a standby, which may send that much at a time.
+	ReliefWithin = playlist.OffAir
+	// keyframeWait is how much longer than the last an uploader's next file may be.
+	keyframeWait = 10 * time.Second
 )
 
 // An Encoder is what a process knows of one of its own.
 type Encoder struct {
 	// Backup says that it came by a backup URL.
 	Backup bool
-	// Steady is how long it has sent frames without a Pause.
-	Steady time.Duration
+	Flow
+}
+
+// A Flow describes how an encoder's frames come. A relay sends a whole segment at a time, and is as sound as any.
+type Flow struct {
+	// Silent is how long its process has waited for a frame, and Steady how long ago that was last SilentAfter.
+	Silent, Steady time.Duration
+	// lastBreak is its newest silence that was over a Pause, until sinceBreak shows that frames come evenly again.
+	lastBreak, sinceBreak time.Duration
+}
+
+// Tick is called every ReportEvery. waiting says that input is being waited for, and paused that the process has not been running.
+func (f *Flow) Tick(gotFrame, waiting, paused bool) {
+	if gotFrame {
+		f.Silent = 0
+	} else if waiting {
+		f.Silent += ReportEvery
+	}
+	if f.Steady += ReportEvery; paused || f.Silent >= SilentAfter {
+		f.Steady = 0
+	}
+	if f.sinceBreak += ReportEvery; f.Silent > Pause {
+		f.lastBreak, f.sinceBreak = f.Silent, 0
+	} else if f.sinceBreak > 2*Pause {
+		f.lastBreak = 0
+	}
 }
 
 func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -44,12 +73,12 @@ func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
 // lostAfter is how long the sender on air may show no pulse.
 func lostAfter(s *pb.AirStatus) time.Duration {
 	switch {
-	case s.Moving:
+	case s.Moving, s.Frequent:
 		return SilentAfter
 	case s.Reports:
 		return LostAfter
 	case s.Uploaded:
-		return playlist.OffAir
+		return max(playlist.OffAir, ms(s.UploadMs)+keyframeWait)
 	}
 	return publisherLostAfter
 }
@@ -67,6 +96,12 @@ func Stays(e Encoder, broadcast uint64, s *pb.AirStatus) bool {
 	return s.Broadcast > broadcast && (e.Backup || playlist.Reason(s.Reason) != playlist.Newest)
 }
 
+// MayRelieve reports whether a standby may yet go on from a sender that has finished. That sender's last pulse is its word that it has.
+func MayRelieve(s *pb.AirStatus) bool {
+	sends := func(e *pb.EncoderReport) bool { return e.Broadcast == 0 && ms(e.SilentMs) < ReliefWithin }
+	return ms(s.SincePulseMs) < ReliefWithin && (s.Incomplete || slices.ContainsFunc(s.Encoders, sends))
+}
+
 // A Cue tells a standby to go on air.
 type Cue struct {
 	Reason   playlist.Reason
@@ -82,6 +117,21 @@ type Watch struct {
 	answered, changed time.Time
 	// inTouch is since when they have come without a Pause, and graceUntil the end of the outageGrace.
 	inTouch, graceUntil time.Time
+	// From firstSurplus to lastSurplus, statuses called it one too many without a Pause.
+	firstSurplus, lastSurplus time.Time
+}
+
+// Surplus takes each status, and reports whether the standby with this id is one too many. It may seem so for a while
+// because the leader still counts one that has just gone on air, or died.
+func (w *Watch) Surplus(now time.Time, id uint64, s *pb.AirStatus) bool {
+	if s.Surplus != id {
+		return false
+	}
+	if now.Sub(w.lastSurplus) >= Pause {
+		w.firstSurplus = now
+	}
+	w.lastSurplus = now
+	return now.Sub(w.firstSurplus) > playlist.ListedFor
 }
 
 // Observe takes each status as it comes, and returns nil while the standby should stay one.
@@ -98,11 +148,16 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	}
 	w.answered = now
 
-	lost := now.Sub(w.changed) >= lostAfter(s) && !now.Before(w.graceUntil)
+	// Both may share a source or an uplink, so a break that the standby has had too is no failure of the other.
+	patience := lostAfter(s)
+	if s.Frequent {
+		patience = max(patience, e.lastBreak+Pause)
+	} else if !s.Reports {
+		patience += e.lastBreak
+	}
+	lost := now.Sub(w.changed) >= patience && !now.Before(w.graceUntil)
 	switch {
-	case e.Steady < Pause:
-		return nil
-	case s.Over || lost || ms(s.SilentMs) >= SilentAfter:
+	case s.Over || lost || ms(s.SilentMs) >= max(SilentAfter, e.lastBreak+Pause):
 		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
 	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= SteadyAfter:
 		return &Cue{Reason: playlist.Failback, Replaces: s.Broadcast}

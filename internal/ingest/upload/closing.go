@@ -3,7 +3,6 @@ package upload
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -52,8 +51,20 @@ func (r *request) readPlaylist(name string) (ended bool, err error) {
 }
 
 // close ends the broadcast once the playlist's last file has been taken, or is overdue.
+// The channel is not locked during the wait for a standby, since its uploader may start again.
 func (c *channel) close(f *file) error {
 	f.arrival, f.readAt = f.body.arrived(), c.server.Awake()
+	var finished playlist.Broadcast
+	if err := c.whenClosable(f, func() error { finished = c.finishedBroadcast(); return nil }); err != nil || finished.Number == 0 {
+		return err
+	}
+	if relieved, err := c.server.AwaitRelief(f.ctx, c.name, finished.Number); relieved || err != nil {
+		return err
+	}
+	return c.whenClosable(f, func() error { return c.end(f, finished.Number) })
+}
+
+func (c *channel) whenClosable(f *file, do func() error) error {
 	return c.inTurn(f, func(confirmed bool) error {
 		switch err := c.mayClose(f); {
 		case errors.Is(err, errNotYet):
@@ -63,7 +74,7 @@ func (c *channel) close(f *file) error {
 		case err != nil:
 			return err
 		}
-		return c.end(f)
+		return do()
 	})
 }
 
@@ -101,19 +112,26 @@ func (c *channel) mayClose(f *file) error {
 	return nil
 }
 
-// end closes the newest broadcast, if it is an uploader's and still open.
-func (c *channel) end(f *file) error {
-	broadcast := c.uploads.Broadcast
-	if c.running() {
+// finishedBroadcast returns the newest, once its segments are decided. Its Number is 0 unless it is an uploader's, and still open.
+func (c *channel) finishedBroadcast() playlist.Broadcast {
+	switch {
+	case c.running():
 		c.dropHead()
 		c.broadcast.AwaitDecisions()
-		broadcast = c.broadcast.Progress()
-	} else if c.uploads.Ended || !c.uploads.Uploaded {
+		return c.broadcast.Progress()
+	case c.uploads.Ended || !c.uploads.Uploaded:
+		return playlist.Broadcast{}
+	}
+	return c.uploads.Broadcast
+}
+
+// end closes a broadcast, unless another has followed it.
+func (c *channel) end(f *file, number uint64) error {
+	broadcast := c.finishedBroadcast()
+	if broadcast.Number != number {
 		return nil
 	}
-	err := ingest.Persist(f.ctx, func(ctx context.Context) error {
-		return c.server.Pipeline.End(ctx, c.name, broadcast.Number, broadcast.Next)
-	})
+	err := c.server.End(f.ctx, c.name, broadcast)
 	if errors.Is(err, playlist.ErrFenced) {
 		return errNotOnAir
 	} else if err == nil {

@@ -98,6 +98,7 @@ func (s *Server) admit(w http.ResponseWriter, r *request) (err error) {
 		// The broadcast has reported its gaps, and a request that is declined is served elsewhere. A leftover's refusal is no news.
 		if err != nil && !r.leftover && !errors.Is(err, ingest.ErrGap) && (r.role == direct || !anotherMayServe(err)) {
 			s.Note(r.Channel, err)
+			s.ReportRefused(r.Channel, 0, err)
 		}
 	}()
 	if err := s.gateway.CheckRoom(&proof.Header{Channel: r.Channel}); err != nil {

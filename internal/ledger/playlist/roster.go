@@ -9,8 +9,13 @@ import (
 )
 
 const (
-	// A report is shown for listedFor, and forgotten within twice forgottenAfter.
-	listedFor, forgottenAfter = 3 * time.Second, 10 * time.Second
+	// ListedFor is how long a report is shown. It is forgotten within twice forgottenAfter.
+	ListedFor      = 3 * time.Second
+	forgottenAfter = OffAir + ListedFor
+	// RosterFillsIn is how long processes may take to find a new leader.
+	RosterFillsIn = 4 * time.Second
+	// MaxStandbys is for each channel. They cost memory, and nobody pays for them.
+	MaxStandbys = 4
 	// maxEncoders bounds the standbys that are noted for a channel.
 	maxEncoders = 16
 )
@@ -20,6 +25,9 @@ const (
 type Roster struct {
 	channels map[string][]heardReport
 	swept    time.Time
+	// filled is when every process has had the time to report, since the group's epoch began.
+	epoch  uint64
+	filled time.Time
 }
 
 type heardReport struct {
@@ -27,12 +35,21 @@ type heardReport struct {
 	at time.Time
 }
 
+func (h heardReport) connected(now time.Time) bool {
+	return h.Id != 0 && !h.Gone && now.Sub(h.at) < ListedFor
+}
+
 // Take notes reports, and answers them from the group's machine.
 func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (statuses []*pb.AirStatus) {
 	r.sweep(now)
+	if r.epoch != m.epoch {
+		r.epoch, r.filled = m.epoch, now.Add(RosterFillsIn-m.now.since(m.epochBegan))
+	}
 	for _, report := range reports {
 		if report.Id != 0 {
 			r.note(heardReport{report, now})
+		} else if report.Gone || report.Refused {
+			r.noteWord(now, report, m.airStatus(report.Channel))
 		}
 	}
 	for _, report := range reports {
@@ -41,7 +58,9 @@ func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (s
 		}
 		status := m.airStatus(report.Channel)
 		if r.addSender(now, status); report.Id == 0 {
-			status.Encoders = r.connected(now, report.Channel)
+			status.Encoders, status.Incomplete = r.connected(now, report.Channel), r.incomplete(now, m, report.Channel)
+		} else if r.surplus(now, report) {
+			status.Surplus = report.Id
 		}
 		statuses = append(statuses, status)
 	}
@@ -50,12 +69,57 @@ func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (s
 
 func (r *Roster) note(report heardReport) {
 	known := r.channels[report.Channel]
-	switch i := slices.IndexFunc(known, func(old heardReport) bool { return old.Id == report.Id }); {
-	case i >= 0 && report.Sequence > known[i].Sequence:
-		known[i] = report
-	case i < 0 && (len(known) < maxEncoders || report.Broadcast != 0):
+	if i := slices.IndexFunc(known, func(old heardReport) bool { return old.Id == report.Id }); i >= 0 {
+		if report.Sequence > known[i].Sequence {
+			known[i] = report
+		}
+		return
+	}
+	if len(known) >= maxEncoders {
+		known = slices.DeleteFunc(known, func(old heardReport) bool { return old.Broadcast == 0 && !old.connected(report.at) })
+	}
+	if r.channels[report.Channel] = known; len(known) < maxEncoders || report.Broadcast != 0 || !r.surplus(report.at, report.EncoderReport) {
 		r.channels[report.Channel] = append(known, report)
 	}
+}
+
+// noteWord takes a word on whoever sends the newest broadcast. A channel has one such entry, with no id.
+func (r *Roster) noteWord(now time.Time, word *pb.EncoderReport, s *pb.AirStatus) {
+	if aboutUploader := word.Broadcast == 0 && word.Refused && s.Uploaded; s.Broadcast == 0 || word.Broadcast != s.Broadcast && !aboutUploader {
+		return
+	}
+	var last *pb.EncoderReport
+	if i := slices.IndexFunc(r.channels[s.Channel], func(old heardReport) bool { return old.Id == 0 }); i >= 0 {
+		last = r.channels[s.Channel][i].EncoderReport
+	}
+	if !last.GetGone() || last.Broadcast != s.Broadcast {
+		r.note(heardReport{&pb.EncoderReport{Channel: s.Channel, Sequence: last.GetSequence() + 1, Broadcast: s.Broadcast, Gone: word.Gone}, now})
+	}
+}
+
+// surplus reports whether a standby's channel has its limit of older ones.
+func (r *Roster) surplus(now time.Time, report *pb.EncoderReport) bool {
+	older := 0
+	for _, other := range r.channels[report.Channel] {
+		if other.Id == report.Id {
+			break
+		}
+		if other.Broadcast == 0 && other.connected(now) {
+			older++
+		}
+	}
+	return older >= MaxStandbys
+}
+
+// incomplete reports whether a channel may have a standby that is not shown: one that has yet to find this leader, is held up, or is connecting again.
+func (r *Roster) incomplete(now time.Time, m *Machine, channel string) bool {
+	if ch := m.channels[channel]; ch.hasBroadcast() && ch.senders.since <= m.epochBegan && now.Before(r.filled) {
+		return true
+	}
+	return slices.ContainsFunc(r.channels[channel], func(h heardReport) bool {
+		unheard := now.Sub(h.at)
+		return h.Broadcast == 0 && (!h.Gone && unheard >= ListedFor && unheard < OffAir || h.Moving && unheard < ListedFor)
+	})
 }
 
 func (r *Roster) sweep(now time.Time) {
@@ -78,8 +142,8 @@ func (r *Roster) sweep(now time.Time) {
 func (r *Roster) addSender(now time.Time, s *pb.AirStatus) {
 	for _, report := range r.channels[s.Channel] {
 		if report.Broadcast == s.Broadcast && s.Broadcast != 0 {
-			s.Pulse, s.SilentMs, s.Moving = s.Pulse+report.Sequence, report.SilentMs, report.Moving
-			s.Over = s.Over || report.Gone && !report.Moving
+			s.Pulse, s.SilentMs, s.Moving = s.Pulse+report.Sequence, max(s.SilentMs, report.SilentMs), s.Moving || report.Moving
+			s.Over, s.Frequent = s.Over || report.Gone && !report.Moving, s.Frequent || report.Frequent
 			s.SincePulseMs = min(s.SincePulseMs, uint32(now.Sub(report.at).Milliseconds()))
 		}
 	}
@@ -87,7 +151,7 @@ func (r *Roster) addSender(now time.Time, s *pb.AirStatus) {
 
 func (r *Roster) connected(now time.Time, channel string) (encoders []*pb.EncoderReport) {
 	for _, report := range r.channels[channel] {
-		if !report.Gone && now.Sub(report.at) < listedFor {
+		if report.connected(now) {
 			encoders = append(encoders, report.EncoderReport)
 		}
 	}
@@ -107,6 +171,11 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
 	s.Pulse, s.SincePulseMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)
+	if records := ch.uploadLog.records; s.Uploaded && len(records) > 0 {
+		last := &records[len(records)-1]
+		s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), Silence).Milliseconds())
+		s.SinceSegmentMs = max(s.SinceSegmentMs, since(last.arrived)) // A long file's segments are opened one by one.
+	}
 	if ch.senders.takenOver != 0 {
 		s.SinceTakeoverMs = since(ch.senders.takenOver)
 	}

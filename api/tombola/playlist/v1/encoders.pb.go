@@ -44,7 +44,9 @@ type EncoderReport struct {
 	// It has gone because it was asked to connect again.
 	Moving bool `protobuf:"varint,10,opt,name=moving" json:"moving,omitempty"`
 	// With no id, a gateway's word that the broadcast's sender has just had a segment refused, and so is still there.
-	Refused       bool `protobuf:"varint,11,opt,name=refused" json:"refused,omitempty"`
+	Refused bool `protobuf:"varint,11,opt,name=refused" json:"refused,omitempty"`
+	// Its publisher has heard of a standby, and so reports it several times a second.
+	Frequent      bool `protobuf:"varint,12,opt,name=frequent" json:"frequent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *EncoderReport) GetRefused() bool {
 	return false
 }
 
+func (x *EncoderReport) GetFrequent() bool {
+	if x != nil {
+		return x.Frequent
+	}
+	return false
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -232,7 +241,9 @@ type AirStatus struct {
 	// The id of the standby that this answers, if the channel has its limit of older ones.
 	Surplus uint64 `protobuf:"fixed64,17,opt,name=surplus" json:"surplus,omitempty"`
 	// The length of its last upload.
-	UploadMs      uint32 `protobuf:"varint,18,opt,name=upload_ms,json=uploadMs" json:"upload_ms,omitempty"`
+	UploadMs uint32 `protobuf:"varint,18,opt,name=upload_ms,json=uploadMs" json:"upload_ms,omitempty"`
+	// From its sender's newest report.
+	Frequent      bool `protobuf:"varint,19,opt,name=frequent" json:"frequent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +404,13 @@ func (x *AirStatus) GetUploadMs() uint32 {
 	return 0
 }
 
+func (x *AirStatus) GetFrequent() bool {
+	if x != nil {
+		return x.Frequent
+	}
+	return false
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -442,7 +460,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xa2\x02\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xbe\x02\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -455,9 +473,10 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x06remote\x18\t \x01(\tR\x06remote\x12\x16\n" +
 	"\x06moving\x18\n" +
 	" \x01(\bR\x06moving\x12\x18\n" +
-	"\arefused\x18\v \x01(\bR\arefused\"N\n" +
+	"\arefused\x18\v \x01(\bR\arefused\x12\x1a\n" +
+	"\bfrequent\x18\f \x01(\bR\bfrequent\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xaf\x04\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xcb\x04\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -479,7 +498,8 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"incomplete\x18\x10 \x01(\bR\n" +
 	"incomplete\x12\x18\n" +
 	"\asurplus\x18\x11 \x01(\x06R\asurplus\x12\x1b\n" +
-	"\tupload_ms\x18\x12 \x01(\rR\buploadMs\"I\n" +
+	"\tupload_ms\x18\x12 \x01(\rR\buploadMs\x12\x1a\n" +
+	"\bfrequent\x18\x13 \x01(\bR\bfrequent\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

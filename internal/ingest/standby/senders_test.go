@@ -1,0 +1,189 @@
+package standby_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
+)
+
+// This file has the simulation's senders.
+
+const streamKey, segmentLength = channel + ".key", 2 * time.Second
+
+// A kind is a way of sending.
+type kind struct {
+	label, protocol string
+	publisher       bool
+	// burst, if not 0, is how much video it sends at a time. With rushes, it does not wait in between.
+	burst  time.Duration
+	rushes bool
+	// segmentBytes also sets how many frames a segment has.
+	segmentBytes int
+}
+
+const twentyFrames = 120 << 10
+
+var (
+	sparse    = kind{protocol: ingest.ProtocolSRT, segmentBytes: 16 << 10}
+	stream    = kind{label: "stream", protocol: ingest.ProtocolSRT, segmentBytes: twentyFrames}
+	published = kind{label: "publisher", protocol: ingest.ProtocolRTMP, publisher: true, segmentBytes: twentyFrames}
+	piped     = kind{label: "pipe", protocol: ingest.ProtocolPipe, publisher: true, segmentBytes: twentyFrames}
+)
+
+func relay(burst time.Duration) kind {
+	return kind{label: fmt.Sprint("relay of ", burst), protocol: ingest.ProtocolRTMP, burst: burst, segmentBytes: twentyFrames}
+}
+
+func uploader(file time.Duration) kind {
+	return kind{label: fmt.Sprint("uploads of ", file), protocol: ingest.ProtocolHTTP, burst: file, segmentBytes: twentyFrames}
+}
+
+// An encoder has a process of its own, for which it is the Pipeline.
+type encoder struct {
+	ingesttest.Lenient
+	*network
+	kind
+	name string
+	// cutOff is its process's loss of every gateway. To the others, that is its death.
+	silent, cutOff atomic.Bool
+	// losesNextAnswer cuts it off once a start has taken effect. overLimit fails its previews.
+	losesNextAnswer, overLimit atomic.Bool
+	beforeStart                atomic.Pointer[func()]
+	end                        context.CancelCauseFunc
+	// cause is why it was disconnected, once done is closed.
+	done  chan struct{}
+	cause error
+	// captured has when each segment of its source began. The network's lock guards it.
+	captured []time.Time
+}
+
+func (n *network) connect(name string, backup bool) *encoder {
+	return n.connectAs(sparse, name, backup)
+}
+
+func (n *network) connectAs(k kind, name string, backup bool) *encoder {
+	ctx, end := context.WithCancelCause(context.Background())
+	e := &encoder{network: n, kind: k, name: name, end: end, done: make(chan struct{})}
+	n.encoders = append(n.encoders, e)
+	server := ingest.NewServer(e)
+	server.ReportEncoders, server.Publisher = e.report, k.publisher
+	if k.protocol == ingest.ProtocolHTTP {
+		go e.upload(ctx, upload.New(server, e, "gateway", e))
+		return e
+	}
+	b, err := server.Begin(context.Background(), ingest.Request{StreamKey: streamKey, Protocol: k.protocol, Backup: backup, Ends: n.endsSoFar()})
+	require.NoError(n.t, err)
+	pieces := make(chan []byte, 1<<12)
+	if k.rushes {
+		pieces = make(chan []byte)
+	}
+	var ended error
+	go func() {
+		e.send(ctx, func(piece []byte) {
+			select {
+			case pieces <- piece:
+			case <-ctx.Done():
+			}
+		})
+		ended = context.Cause(ctx)
+		close(pieces)
+	}()
+	go func() {
+		b.Feed(func() error { return b.ReadTS(nil, pieces, &ended) })
+		end(nil)
+		e.cause = b.Finish()
+		close(e.done)
+	}()
+	return e
+}
+
+// upload does as ffmpeg, which waits for no answer.
+func (e *encoder) upload(ctx context.Context, server *upload.Server) {
+	defer close(e.done)
+	var requests sync.WaitGroup
+	id, files := time.Now().UnixMilli(), 0
+	put := func(name string, body []byte) {
+		request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/live/%s/@%d/%s", streamKey, id, name), bytes.NewReader(body))
+		requests.Go(func() { server.ServeHTTP(httptest.NewRecorder(), request) })
+	}
+	e.send(ctx, func(file []byte) { put(fmt.Sprint(files, ".ts"), file); files++ })
+	if errors.Is(context.Cause(ctx), ingest.ErrFinished) {
+		put("index.m3u8", fmt.Appendf(nil, "#EXTM3U\n%d.ts\n#EXT-X-ENDLIST\n", files-1))
+	}
+	requests.Wait()
+	assert.NoError(e.t, server.Drain(context.Background()))
+}
+
+// send makes video until ctx ends, or a rushing encoder's film of ten minutes does.
+func (e *encoder) send(ctx context.Context, write func([]byte)) {
+	const perSegment, step = 20, segmentLength / 20
+	var unsent []byte
+	defer func() {
+		if len(unsent) > 0 && errors.Is(context.Cause(ctx), ingest.ErrFinished) {
+			write(unsent)
+		}
+	}()
+	for position, made := uint64(0), time.Duration(0); !e.rushes || made < 10*time.Minute; position++ {
+		data, _ := filler.Source(1, position, e.segmentBytes, 2000)
+		for i, at := 0, 0; i < perSegment; i++ {
+			if !e.awaitFrame(ctx, step) {
+				return
+			}
+			if i == 0 {
+				e.mu.Lock()
+				e.captured = append(e.captured, time.Now())
+				e.mu.Unlock()
+			}
+			next := (i + 1) * len(data) / perSegment
+			if e.segmentBytes == twentyFrames {
+				next = filler.FrameEnd(data, at)
+			}
+			unsent, at, made = append(unsent, data[at:next]...), next, made+step
+			if made%max(e.burst, step) == 0 {
+				write(unsent)
+				unsent = nil
+			}
+		}
+	}
+	<-ctx.Done()
+}
+
+func (e *encoder) awaitFrame(ctx context.Context, step time.Duration) bool {
+	if !e.rushes {
+		time.Sleep(step)
+	}
+	for e.silent.Load() && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	return ctx.Err() == nil
+}
+
+// capturedAt returns when the frame was made that is so far into its stream.
+func (e *encoder) capturedAt(into time.Duration) time.Time {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.captured[into/segmentLength].Add(into % segmentLength)
+}
+
+func (e *encoder) connected() bool {
+	select {
+	case <-e.done:
+		return false
+	default:
+		return true
+	}
+}
