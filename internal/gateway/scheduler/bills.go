@@ -14,6 +14,8 @@ type bill struct {
 	tickets []*work.Pay
 	// damaged says that a referee found the source damaged.
 	damaged bool
+	// late counts its results that answered a cancel, and were of no use.
+	late int
 	// charge is unspecified until Bill is called.
 	charge v1.Book_Charge
 }
@@ -39,8 +41,23 @@ func (p *payroll) charge(seg *Segment, listed []string, others v1.Book_Charge) {
 func (p *payroll) billEarned(t *task) {
 	if !t.billed {
 		t.billed = true
-		p.addToBill(t.job.bill, t.tickets()...)
+		p.addToBill(t.billTo(), t.tickets()...)
 	}
+}
+
+// An account bears the late results of a run and its check, as it does hedges. More come of starved workers, or of a tenant's own.
+const chargedLateResults = 2
+
+func (t *task) countLate() {
+	t.job.bill.late++
+	t.surplus = t.job.bill.late > chargedLateResults
+}
+
+func (t *task) billTo() *bill {
+	if t.surplus {
+		return &bill{charge: v1.Book_CHARGE_FLAGGED}
+	}
+	return t.job.bill
 }
 
 // addToBill passes on all that the bill holds, once its charge is known.

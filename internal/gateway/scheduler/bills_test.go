@@ -222,3 +222,27 @@ func TestAnEarnedResultOfADryAccountIsLeftWithTheLedger(t *testing.T) {
 		require.Len(t, w.payroll.debts, 1-len(want))
 	}
 }
+
+// Starved workers each fall silent, and give their result just after its cancel. No two such results confirm each other, and no referee has room.
+func TestAnAccountBearsOnlyTwoOfAJobsResultsThatCrossTheirCancels(t *testing.T) {
+	w := newWorld(20, 0)
+	requireComplete(t, w.load(40, 20*time.Second)...)
+	w.everyWorker(func(f *fakeWorker) { f.history = nil })
+	w.dice = highDice()
+	from := len(w.tickets)
+	o := w.whole(0, func(o *outcome) { o.Ladder, o.CheckPercent = o.Ladder[:1], 100 })
+	w.until(t, func() bool {
+		w.everyWorker(func(f *fakeWorker) {
+			if f.frozen = len(f.history) > 0 && w.clock.Sub(o.first) < time.Second; f.frozen && !f.history[0].cancelled.IsZero() {
+				f.deliver(f.history[0])
+				f.history, f.running, f.frozen = nil, nil, false
+			}
+		})
+		return o.done
+	})
+	requireComplete(t, o)
+	price, charged := w.tickets[from].Ticket.Size, w.charged(from, v1.Book_CHARGE_CHARGED)
+	require.Greater(t, w.standing(from), 4*price, "or this test shows nothing")
+	require.Equal(t, 4*price, charged, "a run and its check, and a hedge of each")
+	require.Equal(t, w.standing(from)-charged, w.charged(from, v1.Book_CHARGE_FLAGGED))
+}

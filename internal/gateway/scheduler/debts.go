@@ -37,6 +37,7 @@ func (w *workerPay) countOnTime() { w.onTime++ }
 
 // payLate settles the pay for a result that answered a cancel, and reports whether its own ticket stands. If not, it may become a debt.
 func (p *payroll) payLate(t *task) (stands bool) {
+	t.countLate()
 	mayBeCopy := t.fetchable && t.output.Offset >= t.fetchableAt && !t.seg.gap
 	if mayBeCopy {
 		t.seg.possibleCopies = append(t.seg.possibleCopies, t)
@@ -60,7 +61,7 @@ func (p *payroll) owe(t *task, needs int) {
 	first, draw := cmp.Or(t.recalled, t.held()), t.firstDraw()
 	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		p.debts = append(p.debts, &debt{t.debt(first), t.worker, t.id, t.job.bill, needs, p.now, draw})
+		p.debts = append(p.debts, &debt{t.debt(first), t.worker, t.id, t.billTo(), needs, p.now, draw})
 	}
 }
 

@@ -79,3 +79,14 @@ func TestAGapPaysNoLateResultOfAnotherSegment(t *testing.T) {
 	require.Zero(t, w.stands(task.Pay)+w.standing(from))
 	require.Len(t, w.payroll.debts, 1)
 }
+
+func TestResultIsEarnedIfItFollowsOnlyAProposalThatWasRefused(t *testing.T) {
+	w, o, holder, task := proposedWithoutItsHolder(t, 0)
+	from := len(w.tickets)
+	holder.deliver(task)
+	require.False(t, w.Review(o.Segment, Sampled))
+	w.list(o.Segment)
+	holder.frozen = false
+	w.run(3 * time.Second)
+	require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from))
+}

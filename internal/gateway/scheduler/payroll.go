@@ -47,8 +47,8 @@ type taskPay struct {
 	extraSlice ticket.Ticket
 	// owed says that its ticket stands with no output, because the source was damaged.
 	owed bool
-	// billed says that its tickets are on its job's bill.
-	billed bool
+	// billed says that its tickets are on a bill, and surplus that they are beyond what the account bears.
+	billed, surplus bool
 }
 
 // workerPay is the payroll's part of a worker.

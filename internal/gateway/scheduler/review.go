@@ -30,6 +30,7 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
+	s.payPossibleCopies(seg)
 	if seg.markUnfetchable(); !takenBack {
 		seg.proposed = true
 		seg.markFetchable() // Viewers can have a listing before this gateway hears that it stands.

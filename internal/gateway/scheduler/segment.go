@@ -204,10 +204,16 @@ func (s *Scheduler) Listed(seg *Segment) {
 
 // Unlisted says that the segment has become a gap. Nobody could fetch it, so all of its results are earned, whenever they come.
 func (s *Scheduler) Unlisted(seg *Segment) {
+	s.payPossibleCopies(seg)
+	seg.gap = true
+}
+
+// payPossibleCopies follows a proposal that has come to nothing.
+func (s *Scheduler) payPossibleCopies(seg *Segment) {
 	for _, t := range seg.possibleCopies {
 		s.payroll.countAsInTime(t)
 	}
-	seg.gap, seg.possibleCopies = true, nil
+	seg.possibleCopies = nil
 }
 
 func (seg *Segment) markUnfetchable() {

@@ -62,12 +62,20 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 		return networksWaste
 	case r.closed || !r.delivered() || !c.mayHaveListed(s, r, seen):
 		return networksWaste
-	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }):
+	case slices.ContainsFunc(s.attempts, func(o *attempt) bool { return !c.sameIncarnation(o, r) || o.closed }), c.mayBeSurplus(s, r):
 		return eitherUse
 	case c.mayLoseCharge(c.run.Gateways[r.Gateway], s.madeAt(), seen.read.Received+chargeWithin):
 		return listedAtFailure
 	}
 	return listedJob
+}
+
+// mayBeSurplus reports whether a result may be its job's third to answer a cancel. The account does not bear that.
+func (c *channel) mayBeSurplus(s *slot, r *attempt) bool {
+	late := slices.DeleteFunc(slices.Clone(s.attempts), func(o *attempt) bool {
+		return o.Rendition != r.Rendition || !o.delivered() || o.cancelled == record.Never && !c.mayBeLost(o)
+	})
+	return len(late) > 2 && slices.Contains(late, r)
 }
 
 // mayLoseCharge reports whether a gateway failed while it held a charge, which it would have lodged between two times.

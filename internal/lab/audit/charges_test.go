@@ -52,6 +52,15 @@ func TestWhoBearsAPrize(t *testing.T) {
 			w.refund()
 			return func() { w.fault("kill", "gateway-1", 550*ms, 3*sec) }
 		}},
+		{"a late result of a listed job is refunded, unless it may be the third", []rule{listingCharged}, func(w *world) mend {
+			w.cancel(w.task, 415*ms)
+			second, _ := w.hedge()
+			w.cancel(second, 425*ms)
+			third, _ := w.hedge()
+			w.hedge()
+			w.refund()
+			return func() { w.cancel(third, 425*ms) }
+		}},
 		{"a death long after the listing loses no charge, unless the ledger was down meanwhile", []rule{listingCharged}, func(w *world) mend {
 			w.refund()
 			w.fault("kill", "gateway-1", 3*sec, 4*sec)

@@ -28,6 +28,6 @@ every result for it is earned, and those that were taken for possible copies are
 **Wrong guess.** The lab delays a worker's results by its round trip, but not the close of its link. That was suspected first. This scenario has no round trip, so that code never ran.
 
 **What is left.** If the playlist cannot be read within a minute, or no longer shows the position, the wait of 30 s still applies.
-A result that comes between a proposal that the ledger refuses as stale and the one that it takes still counts as late, though it came before the listing. That follows from the code, and no run has shown it.
+A result that comes between a proposal that the ledger refuses as stale and the one that it takes counted as late too, which was [mended later](result-after-a-refused-proposal.md).
 
 **Tests.** `TestResultIsAskedForOnceThePlaylistShowsADecisionThatItsGatewayNeverHeard`, in `e2e`, for the first cause. `TestResultIsEarnedIfItsProposedListingBecomesAGap`, in the scheduler, for the others: three of its four orders failed before.
