@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"strings"
 
@@ -85,10 +84,8 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	}
 	if c.FromBackup == "" {
 		err = ledger.Create(cfg.Dir, id.Certificate.Name, members, network, rules)
-	} else if backup, unread := os.ReadFile(c.FromBackup); unread != nil {
-		err = unread
 	} else {
-		err = ledger.Restore(cfg.Dir, id.Certificate.Name, members, backup)
+		err = ledger.RestoreFile(cfg.Dir, id.Certificate.Name, members, c.FromBackup)
 	}
 	if err != nil {
 		return err

@@ -120,8 +120,7 @@ func (g *gateway) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// A publisher knows its broadcast only by number, and may hold one that a restore has forgotten. No life counts up to the next one's date.
-	g.Playlists.LeastBroadcast = uint64(max(first.GetRestoredUnixMs(), 0))
+	g.Playlists.Join(uint64(max(first.GetRestoredUnixMs(), 0)))
 	g.Fleet = fleet.New(fleet.Config{
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
 		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket, Memory: g.memory, OnVerdict: g.WithdrawRefuted,

@@ -51,7 +51,6 @@ func Run(ctx context.Context, config Config) error {
 	} else if err != nil {
 		return err
 	}
-	g.Playlists.Join(g.Playlists.LeastBroadcast)
 	for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
 		prometheus.MustRegister(metrics)
 		defer prometheus.Unregister(metrics)

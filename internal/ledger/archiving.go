@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
@@ -76,7 +79,31 @@ func (s *service) recentUsage() (all []*moneyv1.Batch_Usage) {
 }
 
 func (s *service) archiveDelivered(t playlist.Told) {
-	s.archive.AppendDelivered(&moneyv1.Batch_Delivered{Channel: t.Channel, Broadcast: t.Broadcast, Resumes: t.Times, OnAir: t.OnAir, Convicted: t.Convicted})
+	event := &moneyv1.Batch_Delivered{Channel: t.Channel, Broadcast: t.Broadcast, Resumes: t.Times, OnAir: t.OnAir, Convicted: t.Convicted}
+	s.archive.AppendNews(&moneyv1.Batch{Delivered: []*moneyv1.Batch_Delivered{event}})
+}
+
+func (s *service) archiveStart(channel string) {
+	s.archive.AppendNews(&moneyv1.Batch{Started: []string{channel}})
+}
+
+// archiveNotices looks each second, so most notices are delivered before it sees them.
+func (s *service) archiveNotices(ctx context.Context) {
+	waiting := map[playlist.Notice]bool{}
+	pace.Repeat(ctx, time.Second, func() {
+		before := waiting
+		waiting = s.playlists.WaitingNotices()
+		s.archive.AppendNews(&moneyv1.Batch{Waiting: encodeOthers(waiting, before), Settled: encodeOthers(before, waiting)})
+	})
+}
+
+func encodeOthers(notices, than map[playlist.Notice]bool) (encoded [][]byte) {
+	for n := range notices {
+		if !than[n] {
+			encoded = append(encoded, n.Encode())
+		}
+	}
+	return encoded
 }
 
 func (s *service) describeArchive() *pb.GetNodeResponse_Archive {

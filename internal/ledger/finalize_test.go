@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,20 @@ func TestAnUpgradeIsNotFinalWhileARecorderIsDown(t *testing.T) {
 	_, err = n.admin.RaiseVersion(n.ctx, next)
 	require.ErrorContains(t, err, "knows only version")
 	require.NotContains(t, err.Error(), `"down"`)
+}
+
+func TestAnUpgradeIsNotFinalWhileARefereeIsDown(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	for _, m := range n.members {
+		_, _ = n.referee.Node(m.Address).GetNode(n.ctx, &pb.GetNodeRequest{}) // It need only connect.
+		n.until(func() bool { return second(os.Stat(n.path(m.Name+"/nodes/referee/referee"))) == nil })
+	}
+	n.referee.Close()
+	n.stopAll()
+	n.start(n.members...)
+	next := &pb.RaiseVersionRequest{Version: version.Newest + 1}
+	require.ErrorContains(t, second(n.admin.RaiseVersion(n.ctx, next)), `referee "referee" is not connected`)
+	must(n.admin.Revoke(n.ctx, &pb.Holder{Role: "referee", Name: "referee"}))
+	require.NotContains(t, second(n.admin.RaiseVersion(n.ctx, next)).Error(), "referee")
 }

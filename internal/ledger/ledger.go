@@ -72,13 +72,13 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
-	s := &service{name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, bars: bars, leadershipBase: rand.Uint64()}
+	s := &service{dir: cfg.Dir, name: id.Certificate.Name, network: network, secret: secret, machine: machine, playlists: playlists, bars: bars, leadershipBase: rand.Uint64()}
 	if err := s.openArchive(cfg); err != nil {
 		return fmt.Errorf("ledger.archive: %w", err)
 	}
 	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending, Access: bars.setAccess})
 	playlists.Told, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
-	playlists.Started, playlists.LastRestore = s.archive.AppendStarted, s.lastRestore()
+	playlists.Started, playlists.LastRestore = s.archiveStart, s.lastRestore()
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}
@@ -124,6 +124,11 @@ func run(ctx context.Context, cfg Config) error {
 		var cpu cores.Meter
 		go pace.Repeat(ctx, time.Second, func() { node.SetBusy(cpu.Use().Busy) })
 	}
+	go s.archiveNotices(ctx)
+	tasks.Go(func() error {
+		pace.Repeat(ctx, time.Second, s.noteCallers)
+		return nil
+	})
 	go s.watchEvidence(ctx)
 	go s.forgetChannels(ctx)
 	s.trimFeeds()

@@ -9,11 +9,12 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func TestANodeWithADiskFromWhenItWasAloneCopiesTheOthers(t *testing.T) {
-	t.Parallel()
+// grownFromOne keeps the first node's folder from when it was alone as "old". The network file still names only that node.
+func grownFromOne(t *testing.T) (_ *network, all []string) {
 	n := layOut(t)
 	first, all := n.members[0], n.public.Ledgers
 	for _, m := range n.members {
@@ -36,7 +37,29 @@ func TestANodeWithADiskFromWhenItWasAloneCopiesTheOthers(t *testing.T) {
 		n.await(ready)
 	}
 	must(n.admin.CreateAccount(n.ctx, &pb.CreateAccountRequest{Name: "acme", Owner: bytesOf(n.admin.Key())}))
+	return n, all
+}
 
+// Such a node sees just what a ledger of one sees, which must serve.
+func TestANodeWithADiskAndANetworkFileFromWhenItWasAloneConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the old disk confirmed a change") {
+		return
+	}
+	n, _ := grownFromOne(t)
+	first := n.members[0]
+	n.stopAll()
+	require.NoError(t, os.RemoveAll(n.path(first.Name)))
+	require.NoError(t, os.Rename(n.path("old"), n.path(first.Name)))
+	n.start(first)
+	_, err := n.admin.CreateAccount(n.ctx, &pb.CreateAccountRequest{Name: "acme", Owner: bytesOf(n.incarnation.Key())})
+	require.Error(t, err, "the old disk confirmed a change")
+}
+
+func TestANodeWithADiskFromWhenItWasAloneCopiesTheOthers(t *testing.T) {
+	t.Parallel()
+	n, all := grownFromOne(t)
+	first := n.members[0]
 	n.public.Ledgers = all
 	require.NoError(t, n.public.Save(n.path("network.json")))
 	n.stops[first.Name]()

@@ -16,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/cli"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -174,4 +175,35 @@ func TestAnOwnerCannotFillTheArchive(t *testing.T) {
 	}
 	require.ErrorContains(t, callers.Wait(), "may change settings 2 times a second")
 	require.NoError(t, set(n.admin, 1), "staff are not held up")
+}
+
+func TestAReplaysOutcomeThatIsLoadedASecondTimeStartsPaused(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	n.stopAll()
+	require.NoError(t, os.WriteFile(n.path("restored.backup"), n.replay("ledger-?"), 0o600))
+	for _, again := range []bool{false, true} {
+		n.stopAll()
+		for _, m := range n.members {
+			require.NoError(t, os.RemoveAll(n.path(m.Name)))
+			require.NoError(t, ledger.RestoreFile(n.path(m.Name), m.Name, n.members, n.path("restored.backup")))
+		}
+		n.start(n.members...)
+		require.Equal(t, again, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused)
+	}
+}
+
+// Open disputes lie beside the evidence, and are lost with it.
+func TestARestoreKeepsTheEvidenceOfAHeldBond(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the evidence is lost") {
+		return
+	}
+	n := newNetwork(t)
+	c, evidence := n.convictOf(1, []byte("source"))
+	require.NoError(t, n.referee.Deposit(n.ctx, evidence))
+	n.stopAll()
+	n.restore(n.replay("ledger-?"), ".lost")
+	got, _ := n.admin.Evidence(n.ctx, n.public.Key, c)
+	require.Equal(t, "source", string(got.GetSource()), "the evidence is lost")
 }

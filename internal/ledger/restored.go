@@ -1,8 +1,16 @@
 package ledger
 
 import (
+	"context"
+	"os"
+	"path/filepath"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // lastRestore returns playlink.Server.LastRestore. Until its money group has served, a node may be replaying the log from before a restore.
@@ -16,4 +24,35 @@ func (s *service) lastRestore() func() *playlink.Restore {
 		}
 		return &playlink.Restore{Restored: playlist.Restored{Epoch: dates.Restored, Founded: dates.Founded}, Leaps: dates.PlaylistsLeap}
 	}
+}
+
+// RestoreFile is Restore, for a backup in a file. It leaves a note beside that, since the outcome of a replay is whole only the first time that it is loaded.
+func RestoreFile(dir, self string, members []raft.Member, path string) error {
+	backup, err := os.ReadFile(path)
+	if err == nil {
+		err = Restore(dir, self, members, backup)
+	}
+	if err != nil {
+		return err
+	}
+	note, sum := path+".loaded-by-"+self, proof.Sum(backup).String()
+	if noted, _ := os.ReadFile(note); string(noted) == sum {
+		return durable.WriteFile(loadedAgainFile(dir), nil, 0o600)
+	}
+	_ = durable.WriteFile(note, []byte(sum), 0o600) // The backup's disk may be read-only.
+	return nil
+}
+
+func loadedAgainFile(dir string) string { return filepath.Join(dir, "loaded-again") }
+
+// pauseIfLoadedAgain comes before a restored ledger's first draw. An earlier ledger went on from the same file, so entries are missing.
+func (s *service) pauseIfLoadedAgain(ctx context.Context) error {
+	if s.machine.Dates().Settled || s.machine.Stats().Paused {
+		return nil
+	}
+	if _, err := os.Stat(loadedAgainFile(s.dir)); os.IsNotExist(err) {
+		return nil
+	}
+	_, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: &moneyv1.Replay{}}}})
+	return err
 }

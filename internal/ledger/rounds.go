@@ -53,7 +53,7 @@ func runRounds(ctx context.Context, machine *money.Machine, propose func(context
 }
 
 func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
-	if !s.node.Status(moneyGroup).Leading {
+	if !s.node.Status(moneyGroup).Leading || s.pauseIfLoadedAgain(ctx) != nil {
 		return
 	}
 	length := time.Duration(s.machine.Stats().RoundMs) * time.Millisecond

@@ -24,6 +24,9 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
+	// dir is the node's folder.
+	dir string
+
 	name        string
 	network     *identity.Network
 	secret      *proof.Signer

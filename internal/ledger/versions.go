@@ -32,7 +32,7 @@ func (s *service) RaiseVersion(ctx context.Context, r *pb.RaiseVersionRequest) (
 		return nil, money.Refuse(money.Unmet, "the active version is %d already, and it never goes down", versions.Active)
 	}
 	var behind []string
-	for _, node := range versions.Nodes {
+	for _, node := range s.withAbsentNodes(versions.Nodes) {
 		if cause := cannotFollow(node, r.Version); cause != "" {
 			behind = append(behind, fmt.Sprintf("%s %q %s", node.Role, node.Name, cause))
 		}

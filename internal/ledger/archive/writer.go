@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
@@ -67,8 +69,8 @@ type Writer struct {
 	mu          sync.Mutex
 	queue       []*moneyv1.Batch
 	queuedBytes int
-	delivered   []*moneyv1.Batch_Delivered
-	started     []string
+	// news has what the playlist groups have done since the last batch.
+	news *moneyv1.Batch
 	// newest is the state after the last entry that was appended.
 	newest *moneyv1.Moment
 	chain  *chain
@@ -94,7 +96,7 @@ type chain struct {
 func Open(cfg Config) (*Writer, error) {
 	w := &Writer{
 		entriesDue: make(chan struct{}, 1), backupDue: make(chan struct{}, 1),
-		chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(), backupEvery: backupEvery - rand.N(backupSpread),
+		news: &moneyv1.Batch{}, chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(), backupEvery: backupEvery - rand.N(backupSpread),
 	}
 	w.Config = cfg
 	return w, w.open()
@@ -123,21 +125,12 @@ func (w *Writer) Append(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after
 	}
 }
 
-// AppendDelivered notes an event that the webhook has taken.
-func (w *Writer) AppendDelivered(event *moneyv1.Batch_Delivered) {
+// AppendNews adds what the playlist groups have done to the next batch.
+func (w *Writer) AppendNews(news *moneyv1.Batch) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.entriesErr == nil { // Otherwise the backup that must follow has it.
-		w.delivered = append(w.delivered, event)
-	}
-}
-
-// AppendStarted notes that a channel has begun a broadcast.
-func (w *Writer) AppendStarted(channel string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.entriesErr == nil { // The other nodes note it too.
-		w.started = append(w.started, channel)
+	if w.entriesErr == nil { // Otherwise a backup must follow.
+		proto.Merge(w.news, news)
 	}
 }
 
@@ -310,14 +303,15 @@ func (w *Writer) take() ([]*moneyv1.Batch, *chain) {
 	defer w.mu.Unlock()
 	batches := w.queue
 	if len(batches) == 0 {
-		if w.newest == nil || len(w.delivered)+len(w.started)+len(w.usage) == 0 {
+		if w.newest == nil || proto.Size(w.news)+len(w.usage) == 0 {
 			return nil, nil
 		}
 		batches = []*moneyv1.Batch{{Follows: w.newest.Mark, End: w.newest}}
 	}
 	last := batches[len(batches)-1]
-	last.Delivered, last.Started, last.Usage = w.delivered, w.started, w.usage
-	w.queue, w.queuedBytes, w.delivered, w.started, w.usage = nil, 0, nil, nil, nil
+	proto.Merge(last, w.news)
+	last.Usage = w.usage
+	w.queue, w.queuedBytes, w.news, w.usage = nil, 0, &moneyv1.Batch{}, nil
 	w.waitingSince = cmp.Or(w.waitingSince, time.Now())
 	return batches, w.chain
 }

@@ -11,6 +11,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (s *saga) change(by *moneyv1.Caller, r *pb.UpdateChannelRequest) {
@@ -290,5 +291,21 @@ func TestARetiredWorkerStaysRetiredPastAHole(t *testing.T) {
 		s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w0")})
 		require.Empty(t, s.restore(before).EnterAgain)
 		require.Equal(t, pb.Worker_STANDING_RETIRED, s.worker("w0").Standing)
+	})
+}
+
+func TestTheRecordingsOfAChannelWhoseCreationIsLostCanBePlayedOrErased(t *testing.T) {
+	if knownbug.Fails(t, "the recordings are nobody's") {
+		return
+	}
+	inSaga(t, func(s *saga) {
+		before := s.hole(func() { s.createChannel("news", "first") })
+		lost := s.channel("news")
+		s.advance(1)
+		s.restore(before)
+		s.release()
+		s.createChannel("news", "entered again")
+		s.deleteNews()
+		require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, s.retention(lost).State, "the recordings are nobody's")
 	})
 }

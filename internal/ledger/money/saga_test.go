@@ -101,7 +101,7 @@ func (s *saga) run(m *money.Machine) {
 			}
 		},
 	})
-	s.started = nodes[0].AppendStarted
+	s.started = func(channel string) { nodes[0].AppendNews(&moneyv1.Batch{Started: []string{channel}}) }
 	s.m, s.leadership, s.stop = m, s.random.Uint64(), func() { cancel(); running.Wait() }
 }
 

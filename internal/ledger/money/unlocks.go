@@ -2,6 +2,8 @@ package money
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -69,17 +71,20 @@ func (s *state) unlockDue(accused [][]byte, unarchivedFrom uint64) {
 }
 
 func (s *state) unlock(u *moneyv1.Unlock) {
+	var withdrawn uint64
 	switch h := u.Holder.(type) {
 	case *moneyv1.Unlock_Account:
 		a := s.accounts[h.Account]
 		a.withdrawals--
 		a.Unlocking -= u.Amount
 		a.Withdrawn += u.Amount
+		withdrawn = a.Withdrawn
 	case *moneyv1.Unlock_Operator:
 		o := s.operators[h.Operator]
 		o.withdrawals--
 		o.Unlocking -= u.Amount
 		o.Withdrawn += u.Amount
+		withdrawn = o.Withdrawn
 		s.today(o).Withdrawn += u.Amount
 	case *moneyv1.Unlock_Worker:
 		// A convict's bond stays, and an overturn starts its unlock period again.
@@ -89,7 +94,9 @@ func (s *state) unlock(u *moneyv1.Unlock) {
 		return
 	}
 	if s.hooks.Unlocked != nil && s.since(version6) {
-		s.hooks.Unlocked(u)
+		// One from before version 6 has lost its id. Its holder's total is the same on every node, and differs for each withdrawal.
+		id := cmp.Or(u.RequestId, fmt.Sprint("withdrawn-up-to-", withdrawn))
+		s.hooks.Unlocked(&moneyv1.Unlock{RequestId: id, Amount: u.Amount, Holder: u.Holder})
 	}
 	s.countChange(inLogs4And5)
 }

@@ -28,3 +28,10 @@ func (m *Machine) PresentGateways() []string {
 	defer m.mu.RUnlock()
 	return slices.Clone(m.present)
 }
+
+// GatewayNames has all that have ever joined.
+func (m *Machine) GatewayNames() []string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return keys(m.gateways)
+}

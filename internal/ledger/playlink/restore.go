@@ -72,6 +72,20 @@ func (s *Server) RecentUsage(each func(channel string, total playlist.Usage)) {
 	}
 }
 
+// WaitingNotices returns those of all groups that a restore could not make again.
+func (s *Server) WaitingNotices() map[playlist.Notice]bool {
+	all := map[playlist.Notice]bool{}
+	for _, g := range s.groups {
+		g.mu.Lock()
+		waiting := g.machine.WaitingNotices()
+		g.mu.Unlock()
+		for _, n := range waiting {
+			all[n] = true
+		}
+	}
+	return all
+}
+
 // MachineOf returns that of a channel's group. It is only for a server without a node, as in a restore.
 func (s *Server) MachineOf(channel string) *playlist.Machine {
 	return s.groups[groupOf(channel, len(s.groups))].machine

@@ -1,6 +1,12 @@
 package playlist
 
-import "slices"
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+)
 
 // A restore takes a group back to an hourly backup. These methods add what the archive has from after that.
 // They are not commands, so they are only for a machine that no node is running.
@@ -10,6 +16,41 @@ func (m *Machine) CatchUp(t Told) {
 	// A broadcast that has ended since is marked as silent for OffAir, and a new group's clock may not reach back so far.
 	m.now = max(m.now, Time(0).Add(OffAir))
 	m.catchUp(t, &Outcome{})
+}
+
+// WaitingNotices returns those of gaps and recordings, as they were made.
+func (m *Machine) WaitingNotices() []Notice {
+	return convert(slices.Concat(m.outbox.letters[gapQueue], m.outbox.letters[recordingQueue]), func(l letter) Notice {
+		l.Refusals = 0
+		return l.Notice
+	})
+}
+
+// Encode is for the archive.
+func (n *Notice) Encode() []byte { return appendMessage(nil, n.proto()) }
+
+// DecodeNotice undoes Encode.
+func DecodeNotice(data []byte) (Notice, error) {
+	var m pb.Notice
+	err := proto.Unmarshal(data, &m)
+	return noticeOf(&m), err
+}
+
+// Repost queues a notice that was waiting when the ledger was lost, unless it is from before the backup. Give them in order of number.
+func (m *Machine) Repost(n Notice) {
+	m.UpgradeOffline()
+	if o, queue := &m.outbox, n.Turn.queue(); n.Number >= o.next && len(o.letters[queue]) < maxNotices {
+		n.At, o.next = m.now, n.Number+n.events()
+		o.letters[queue] = append(o.letters[queue], letter{Notice: n})
+	}
+}
+
+// Unpost drops a notice that the backup has as waiting, and that was settled since.
+func (m *Machine) Unpost(n Notice) {
+	queue := &m.outbox.letters[n.Turn.queue()]
+	if n.events() == 1 { // The rest of a run may still wait.
+		*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Number == n.Number && l.Date == n.Date })
+	}
 }
 
 // RaiseUsage brings a channel's total for an hour up to the one that it had later.

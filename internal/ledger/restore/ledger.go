@@ -68,11 +68,12 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	if err := set.Replay(end, l.money); err != nil {
 		return nil, err
 	}
-	delivered := deliveries{}
+	delivered, settled := deliveries{}, notices{}
 	err = set.Batches(l.money.History().Applied, end.Base.Head.Moment.Mark.Count, func(b *moneyv1.Batch) {
 		for _, u := range b.Usage {
 			l.playlists.MachineOf(u.Channel).RaiseUsage(u.Channel, playlist.Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
 		}
+		settled.add(b)
 		for _, channel := range b.Started {
 			l.started[channel] = true
 		}
@@ -80,8 +81,43 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 			delivered.add(playlist.Told{Channel: d.Channel, Broadcast: d.Broadcast, Times: d.Resumes, OnAir: d.OnAir, Convicted: d.Convicted})
 		}
 	})
+	err = cmp.Or(err, l.repost(settled))
 	l.catchUp(delivered)
 	return l, err
+}
+
+// notices says of each encoded one that has waited for the webhook whether any node saw it settled.
+type notices map[string]bool
+
+func (settled notices) add(b *moneyv1.Batch) {
+	for _, n := range b.Waiting {
+		if !settled[string(n)] {
+			settled[string(n)] = false
+		}
+	}
+	for _, n := range b.Settled {
+		settled[string(n)] = true
+	}
+}
+
+func (l *ledger) repost(settled notices) error {
+	var waiting []playlist.Notice
+	for encoded, isSettled := range settled {
+		n, err := playlist.DecodeNotice([]byte(encoded))
+		if err != nil {
+			return err
+		}
+		if isSettled {
+			l.playlists.MachineOf(n.Subject).Unpost(n)
+		} else {
+			waiting = append(waiting, n)
+		}
+	}
+	slices.SortFunc(waiting, func(a, b playlist.Notice) int { return cmp.Compare(a.Number, b.Number) })
+	for _, n := range waiting {
+		l.playlists.MachineOf(n.Subject).Repost(n)
+	}
+	return nil
 }
 
 // preparePlaylists follows all changes to the money group.

@@ -34,7 +34,10 @@ type Batch struct {
 	// The names of the ledger's nodes. Only the leader's archive is sure to have the newest entries.
 	Members []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The channels that have begun a broadcast. Archives of version 6 may lack them.
-	Started       []string `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
+	Started []string `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
+	// Notices of gaps and recordings that have begun to wait for the webhook, and those that wait no more. Each is a playlist group's Notice.
+	Waiting       [][]byte `protobuf:"bytes,8,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Settled       [][]byte `protobuf:"bytes,9,rep,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -114,6 +117,20 @@ func (x *Batch) GetMembers() []string {
 func (x *Batch) GetStarted() []string {
 	if x != nil {
 		return x.Started
+	}
+	return nil
+}
+
+func (x *Batch) GetWaiting() [][]byte {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+func (x *Batch) GetSettled() [][]byte {
+	if x != nil {
+		return x.Settled
 	}
 	return nil
 }
@@ -532,7 +549,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\xb5\x05\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\xe9\x05\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -540,7 +557,9 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\tdelivered\x18\x04 \x03(\v2!.tombola.money.v1.Batch.DeliveredR\tdelivered\x123\n" +
 	"\x05usage\x18\x05 \x03(\v2\x1d.tombola.money.v1.Batch.UsageR\x05usage\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
-	"\astarted\x18\a \x03(\tR\astarted\x1ay\n" +
+	"\astarted\x18\a \x03(\tR\astarted\x12\x18\n" +
+	"\awaiting\x18\b \x03(\fR\awaiting\x12\x18\n" +
+	"\asettled\x18\t \x03(\fR\asettled\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +

@@ -894,7 +894,7 @@ func (x *Caller) GetHolder() *v1.Holder {
 // Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Since version 6. Only `tombola ledger restore` sets it, on its own copy of the state.
+	// Since version 6. `tombola ledger restore` sets it, on its own copy of the state. A leader gives an empty one to pause a ledger before its first draw.
 	Replay        *Replay `protobuf:"bytes,1,opt,name=replay,proto3" json:"replay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
