@@ -1,21 +1,43 @@
 package gateway
 
 import (
+	"context"
+
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/internal/gateway/pipeline"
 	"github.com/tombola-live/tombola/internal/gateway/playauth"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/gateway/vod"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording/library"
 )
 
 func (g *gateway) newLiveRoute() *hls.Handler {
 	return &hls.Handler{
-		Playlists: g.homes, Bytes: g.Store, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
+		Playlists: g.homes, Bytes: liveBytes{g.Store, &g.Pipeline}, Known: g.Registry.MayExist, SeenElsewhere: peers.NewSearch(g.Peers).Seen, Clock: g.Playlists.Clock,
 		HasSuccessor: g.Registry.HasSuccessor,
 		// Each held request has a slot. Half are left for recordings, the channels of other playlist groups, and senders.
 		AwaitGroup: g.Peers.AwaitGroup, MaxHeld: connectionLimit(g.config.MemoryMB, fileLimit()) / 2,
 	}
+}
+
+// liveBytes implements hls.Bytes.
+type liveBytes struct {
+	*segmentstore.Store
+	*pipeline.Pipeline
+}
+
+// withoutRefuted keeps thumbnails from being made of video that only this gateway knows to be wrong.
+type withoutRefuted struct{ *hls.Handler }
+
+func (w withoutRefuted) Current(ctx context.Context, channel string) (*playlist.View, error) {
+	view, err := w.Handler.Current(ctx, channel)
+	if view == nil {
+		return nil, err
+	}
+	return view.Withdrawing(w.Bytes.Refuted(channel)), err
 }
 
 // playback returns the router of all that viewers fetch.
@@ -24,7 +46,7 @@ func (g *gateway) playback() *viewers.Router {
 	// Thumbnails have connections of their own, so that video never waits behind them.
 	recorded := vod.New(g.Registry, recorders(), recorders(), g.memory)
 	recorded.Hold = vod.HoldPolicy{MaxHeld: g.live.MaxHeld / 2, Healthy: func() bool { return g.Peers.Health() == nil && !g.Peers.Draining() }}
-	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(g.live), "vod": recorded}
+	routes := map[string]viewers.Route{"hls": recorded.WithThumbnails(withoutRefuted{g.live}), "vod": recorded}
 	gate := playauth.Gate{Registry: g.Registry, Current: g.live.Current, TryCurrent: g.live.TryCurrent, LastSeen: g.live.LastSeen, MoneyOutage: g.Peers.MoneyOutage}
 	return &viewers.Router{Routes: routes, Authorise: gate.Authorise, Stamp: gate.Stamp, Turn: g.readers.Turn}
 }

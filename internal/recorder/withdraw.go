@@ -137,12 +137,25 @@ func encodeWithdrawals(channel recording.Channel, pending []recording.Withdrawal
 }
 
 func (r *Recorder) pendingWithdrawals(channel recording.Channel) []recording.Withdrawal {
+	pending, _ := r.Withdrawals(channel)
+	return pending
+}
+
+// Withdrawals implements library.Recorder.
+func (r *Recorder) Withdrawals(channel recording.Channel) (pending []recording.Withdrawal, heard int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c := r.channels[channel]; c != nil {
-		return c.withdrawals.pending
+		return c.withdrawals.pending, len(c.withdrawals.known)
 	}
-	return nil
+	return nil, 0
+}
+
+// Date implements library.Recorder.
+func (r *Recorder) Date() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.date
 }
 
 // saveWithdrawals may fail, and is tried at each repair. A file that is out of date only has some withdrawals repeated.

@@ -33,7 +33,7 @@ func describeRecording(s library.Summary, gateways addresses) Recording {
 		return r
 	}
 	r.Playlist, r.Thumbnail, r.Watch = folder+library.IndexFile, folder+thumbnail.File, gateways.viewers+"/watch/"+s.ID
-	if recording.IsClip(s.ID) {
+	if recording.IsClip(s.ID) && !s.MP4Withdrawn {
 		r.MP4 = folder + library.MP4File
 	}
 	return r

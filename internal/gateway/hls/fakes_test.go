@@ -19,6 +19,7 @@ import (
 
 // An origin stands for the playlist group and the store behind a handler of channel "news".
 type origin struct {
+	refuted []playlist.Withdrawal
 	mu      sync.Mutex
 	view    *playlist.View
 	err     error
@@ -39,6 +40,8 @@ func newOrigin() *origin {
 	o.restart()
 	return o
 }
+
+func (o *origin) Refuted(string) []playlist.Withdrawal { return o.refuted }
 
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {

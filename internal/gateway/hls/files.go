@@ -21,6 +21,8 @@ const proofBytes = 2 << 10
 type Bytes interface {
 	LendEntry(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (pieces [][]byte, done func(), err error)
 	LendPart(ctx context.Context, channel string, part *playlist.Part, r *playlist.PartRendition, cut func()) (pieces [][]byte, done func(), err error)
+	// Refuted returns the outputs of a channel that this gateway has heard are wrong. The ledger may not know yet.
+	Refuted(channel string) []playlist.Withdrawal
 }
 
 // A file is an answer whose bytes have yet to be borrowed.
@@ -58,10 +60,14 @@ func (h *Handler) serveSegment(r *viewers.Request, rendition, number string, has
 	if listed == nil || listed.Hash != hash {
 		return errNoSegment
 	}
-	if view.Withdrawn(entry.Position, listed.ResultID) {
+	if view.Withdrawing(h.Bytes.Refuted(r.Name)).Withdrawn(entry.Position, listed.ResultID) {
 		return errWithdrawn
 	}
-	return h.send(r, h.fileOf(r, viewers.Segment, entry, hash, int(listed.Bytes)))
+	kind := viewers.Segment
+	if listed.PartResultIDs != "" {
+		kind = segmentOfParts
+	}
+	return h.send(r, h.fileOf(r, kind, entry, hash, int(listed.Bytes)))
 }
 
 func (h *Handler) serveProof(r *viewers.Request, number string) error {
@@ -115,7 +121,7 @@ func (h *Handler) servePart(r *viewers.Request, rendition string, wanted target)
 	if listed == nil {
 		return errNoPart
 	}
-	if p.view.Withdrawn(part.Position, listed.ResultID) {
+	if p.view.Withdrawing(h.Bytes.Refuted(r.Name)).Withdrawn(part.Position, listed.ResultID) {
 		return errWithdrawn
 	}
 	lend := func(cut func()) ([][]byte, func(), error) {

@@ -130,7 +130,7 @@ func TestSegmentHeaders(t *testing.T) {
 		require.Equal(t, o.get(path).Header(), head.Header())
 	})
 	require.Zero(t, head.Body.Len())
-	require.Equal(t, "Sun, 02 Jan 2000 00:00:00 GMT", head.Header().Get("Expires"))
+	require.Equal(t, "Sat, 01 Jan 2000 00:01:00 GMT", head.Header().Get("Expires"))
 	require.Equal(t, fmt.Sprint(len(data)), head.Header().Get("Content-Length"))
 	require.Equal(t, "video/mp2t", head.Header().Get("Content-Type"))
 	require.Contains(t, head.Header().Get("Cache-Control"), "immutable")

@@ -51,9 +51,9 @@ func (h *Handler) pageListing(ctx context.Context, channel string, wanted target
 	return p, err
 }
 
-// withWithdrawals replaces an old page of a low-latency channel, if the ledger answers. Only such a channel's bytes can be withdrawn.
+// withWithdrawals replaces an old page, if the ledger answers. This gateway may have missed a verdict.
 func (h *Handler) withWithdrawals(ctx context.Context, channel string, p *page) *page {
-	if len(p.read.Parts) == 0 || h.Clock(channel) < p.currentAt().Add(withdrawnWithin) {
+	if h.Clock(channel) < p.currentAt().Add(withdrawnWithin) {
 		return p
 	}
 	view, err := h.readWithin(ctx, ledgerPatience, channel, nil)

@@ -23,7 +23,7 @@ func TestWhatWasListedInPrivateNeedsATokenWhateverTheGatewayBelieves(t *testing.
 	entries := o.entries(0, 5)
 	entries[1].Private, entries[2].Private, entries[2].Discontinuity = true, true, true
 	o.show(playlist.View{Entries: entries[:3], Access: playlist.Access{Version: 1, Private: true}})
-	for file, seconds := range map[string]string{"index.m3u8": "1", "720p.m3u8": "1", "720p.m3u8?_HLS_msn=2": "6", "2.proof": "60", segmentPath(2, "720p"): "86400"} {
+	for file, seconds := range map[string]string{"index.m3u8": "1", "720p.m3u8": "1", "720p.m3u8?_HLS_msn=2": "6", "2.proof": "60", segmentPath(2, "720p"): "60"} {
 		requireRefused(t, 403, o.get(file), file)
 		w := o.getWithToken(file, "keep-alive")
 		require.Equal(t, 200, w.Code, file)

@@ -11,8 +11,8 @@ var (
 	awaitedPlaylist = viewers.NewKind("blocking_playlist", viewers.PlaylistType, "public, max-age=6")
 	// A browser must not answer Chromium's reload with the copy that it has.
 	chromiumPlaylist = viewers.NewKind("playlist", viewers.PlaylistType, "public, max-age=0, s-maxage=1")
-	// A preload hint names a part before its hash is known. So its URL has none, and a network made anew at the same address must not meet old ones.
-	partKind = viewers.NewKind("part", "video/mp2t", "public, max-age=60")
+	partKind         = viewers.NewKind("part", "video/mp2t", "public, max-age=60")
+	segmentOfParts   = viewers.NewKind("segment", "video/mp2t", viewers.MayBeWithdrawn)
 )
 
 var (

@@ -12,7 +12,11 @@ import (
 const PlaylistType = "application/vnd.apple.mpegurl"
 
 // segmentLife is how long caches may keep a segment. HLS asks for it in Expires, though max-age says the same.
-const segmentLife = 24 * time.Hour
+// A playlist lists it for less, so a longer life would only keep video that has been withdrawn.
+const segmentLife = time.Minute
+
+// MayBeWithdrawn is the Cache-Control of low-latency video, which a referee's rerun may yet find wrong.
+const MayBeWithdrawn = "public, max-age=2"
 
 var served = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "tombola_hls_served_total", Help: "Requests of viewers that were answered, by what was asked for."}, []string{"kind"})

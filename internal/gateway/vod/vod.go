@@ -122,6 +122,8 @@ func (route *Route) serve(r *viewers.Request) error {
 
 func (route *Route) explain(r *viewers.Request, err error) error {
 	switch {
+	case errors.Is(err, library.ErrWithdrawn):
+		return errWithdrawn
 	case errors.Is(err, recording.ErrNotFound):
 		return errNotFound
 	case errors.Is(err, library.ErrDamaged):
@@ -167,7 +169,7 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 		r.ResponseHeader().Set("Content-Encoding", "gzip")
 	}
 	download.sending(r.LimitSending())
-	return r.Send(viewers.Answer{Kind: kindOf(r.File, file.Ready), Public: !file.Private, Body: file.Body, Hash: file.Hash})
+	return r.Send(viewers.Answer{Kind: route.briefIfRerunsMayBeOpen(kindOf(r.File, file.Ready), of, &file), Public: !file.Private, Body: file.Body, Hash: file.Hash})
 }
 
 func kindOf(name string, ready bool) *viewers.Kind {

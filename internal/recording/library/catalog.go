@@ -27,6 +27,7 @@ type Summary struct {
 	Gaps         uint32    `json:"gaps" doc:"The segments that have nothing to play."`
 	LostSegments uint32    `json:"lost_segments" doc:"The gaps at which the live channel may have had video."`
 	Private      bool      `json:"private" doc:"It was recorded while its channel was private, so it always needs a playback token."`
+	MP4Withdrawn bool      `json:"mp4_withdrawn,omitempty" doc:"It is a clip with no MP4, because a referee found its video wrong."`
 }
 
 func summarize(head *recording.Head) Summary {
@@ -41,6 +42,12 @@ func summarize(head *recording.Head) Summary {
 	for _, rung := range head.Ladder {
 		s.Renditions = append(s.Renditions, rung.Name)
 	}
+	return s
+}
+
+func (l *Library) summarizeWithMP4(ctx context.Context, head *recording.Head) Summary {
+	s := summarize(head)
+	s.MP4Withdrawn = l.lostMP4(ctx, head)
 	return s
 }
 
@@ -65,7 +72,7 @@ func (l *Library) list(ctx context.Context, r ListRequest) (summaries []Summary,
 		count := min(r.Limit-len(summaries), len(refs))
 		err = l.eachHead(ctx, refs[:count], func(head *recording.Head) error {
 			if isVisible(head) {
-				summaries = append(summaries, summarize(head))
+				summaries = append(summaries, l.summarizeWithMP4(ctx, head))
 			}
 			return nil
 		})
@@ -168,7 +175,7 @@ func (l *Library) describe(ctx context.Context, r Recording) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	return summarize(head), nil
+	return l.summarizeWithMP4(ctx, head), nil
 }
 
 // delete returns once the recording can no longer be read. Its packs may take longer to go, and a sweep removes any that are left.

@@ -140,6 +140,9 @@ func errorOf(response *http.Response) error {
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10))
 	switch response.StatusCode {
 	case http.StatusGone:
+		if string(bytes.TrimSpace(text)) == ErrWithdrawn.Error() {
+			return errors.Join(ErrWithdrawn, recording.ErrNotFound)
+		}
 		return recording.ErrNotFound
 	case http.StatusConflict:
 		return ErrDamaged

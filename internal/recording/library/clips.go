@@ -21,6 +21,8 @@ type clipPlan struct {
 	ID     string    `json:"id"`
 	First  int       `json:"first"`
 	Last   int       `json:"last"`
+	// Withdrawn counts what the source had withdrawn when the clip was claimed.
+	Withdrawn int `json:"withdrawn"`
 }
 
 func (l *Library) claimClip(ctx context.Context, r ClipRequest) (plan clipPlan, _ error) {
@@ -49,7 +51,7 @@ func (l *Library) claimClip(ctx context.Context, r ClipRequest) (plan clipPlan, 
 		draft.NoteDate(uint64(retention.NowUnixMs))
 		pack := draft.Sign(l.network, l.recorder, false)
 		if err := l.store.Write(ctx, pack); !errors.Is(err, recording.ErrExists) {
-			plan.Source, plan.ID = r.Recording, pack.Manifest.ID
+			plan.Source, plan.ID, plan.Withdrawn = r.Recording, pack.Manifest.ID, len(source.Manifest.Withdrawn)
 			return plan, err
 		}
 	}
@@ -84,6 +86,12 @@ func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipP
 	entries, err := l.entries(ctx, source, plan.First, plan.Last)
 	if err != nil {
 		return clip, err
+	}
+	if len(source.Manifest.Withdrawn) > plan.Withdrawn {
+		// An earlier try's MP4 may have video that these entries lack, and that no withdrawal would then find.
+		if err := l.store.RemoveMP4(ctx, clip.Head); err != nil {
+			return clip, err
+		}
 	}
 	mp4Bytes, err := l.storeMP4(ctx, source, entries, clip.Head)
 	if err != nil {

@@ -19,6 +19,9 @@ const playlistHeadAge, entryHeadAge = 250 * time.Millisecond, 10 * time.Second
 // No recorder is waited for that would have to be an hour of entries ahead of this one.
 const farAhead = 1800
 
+// A gateway draws a rerun within 10 s, and holds it for a referee for 30 s. recentFor leaves time for the docket too.
+const recentFor, recentEntries = 2 * time.Minute, 60
+
 // ErrDamaged reports stored bytes that are not those that were listed.
 var ErrDamaged = errors.New("the stored copy of this file is damaged")
 
@@ -30,6 +33,8 @@ type File struct {
 	Gzipped bool        `json:"gzipped"`
 	// Size is that of an MP4, of which Body is a piece.
 	Size int64 `json:"size"`
+	// Recent says that it may have video which was listed so lately that a rerun of it can be open.
+	Recent bool `json:"recent"`
 	// The rest describes the recording.
 	Private bool `json:"private"`
 	Ready   bool `json:"ready"`
@@ -76,13 +81,18 @@ var errNoFile = errors.New("the recording has no such file")
 
 func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileRequest) (_ File, err error) {
 	file := File{Private: head.Private, Ready: head.Manifest.Ready, Entries: int(head.Manifest.Entries)}
+	file.Recent = !head.Closed() || l.reader.Date() < head.Written+uint64(recentFor.Milliseconds())
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
 	} else if r.Name == MP4File && head.Ref.IsClip() {
 		file.Body, file.Size, err = l.store.ReadMP4(ctx, head, r.Offset, mp4PieceBytes)
+		if errors.Is(err, recording.ErrNotFound) && l.lostMP4(ctx, head) {
+			err = ErrWithdrawn
+		}
 	} else if gapName.MatchString(r.Name) {
 		file.Body = []byte(GapSegment)
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
+		file.Recent = file.Recent && number(m[2]) >= file.Entries-recentEntries
 		file.Body, file.Hash, err = l.blob(ctx, head, number(m[2]), func(e *recording.Entry) (recording.Blob, bool) {
 			blob, ok := e.Rendition(m[1])
 			return blob, ok && (m[3] == "" || SegmentFile(m[1], number(m[2]), blob.Hash) == r.Name)

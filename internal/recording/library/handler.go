@@ -80,7 +80,7 @@ func serve[In, Out any](do func(context.Context, In) (Out, error), send func(htt
 		switch out, err := do(r.Context(), in); {
 		case err == nil:
 			send(w, out)
-		case errors.Is(err, recording.ErrNotFound), errors.Is(err, errNoFile):
+		case errors.Is(err, recording.ErrNotFound), errors.Is(err, errNoFile), errors.Is(err, ErrWithdrawn):
 			http.Error(w, err.Error(), http.StatusGone) // A 404 would also come from a recorder that lacks the call.
 		case errors.As(err, new(InvalidError)):
 			http.Error(w, err.Error(), http.StatusUnprocessableEntity)

@@ -51,6 +51,10 @@ type Recorder interface {
 	Newest(recording.Channel) (ref recording.Ref, known bool)
 	// NextIsDue reports whether a segment is listed for a recording that the store does not have yet.
 	NextIsDue(recording.Channel) bool
+	// Withdrawals returns those of a channel that the store may lack, and how many the recorder has heard of in all.
+	Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int)
+	// Date is the ledger's, in Unix ms.
+	Date() uint64
 }
 
 // A Library is safe for concurrent use.
@@ -76,6 +80,8 @@ type Library struct {
 type cachedHead struct {
 	*recording.Head
 	read time.Time
+	// withdrawals counts those of its channel that had been heard of by then.
+	withdrawals int
 }
 
 type pageKey struct {
@@ -92,6 +98,7 @@ func New(store *recording.Store, reader Recorder, ledger Ledger, network proof.K
 }
 
 // headOrTombstone returns the head of a recording, deleted or not, as it was at most maxAge ago.
+// It withdraws all that the recorder has heard of by now, whether or not the store does.
 func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
 	_, number, ok := recording.ParseID(id)
 	if !ok {
@@ -99,10 +106,11 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 	}
 	ref := recording.Ref{Channel: channel, Number: number}
 	head, ok := l.heads.Get(ref)
-	if !ok || time.Since(head.read) >= maxAge || isUnfinishedClip(head.Head) {
-		head.read = time.Now()
+	pending, heard := l.reader.Withdrawals(channel)
+	if !ok || time.Since(head.read) >= maxAge || isUnfinishedClip(head.Head) || head.withdrawals != heard {
+		head.read, head.withdrawals = time.Now(), heard
 		var err error
-		if head.Head, err = l.reader.Head(ctx, ref); err != nil {
+		if head.Head, err = l.readHeadWithdrawing(ctx, ref, pending); err != nil {
 			return nil, err
 		}
 		l.heads.Add(ref, head)

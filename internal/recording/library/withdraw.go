@@ -21,22 +21,72 @@ const withdrawalStallLimit = time.Minute
 
 var errClipUnfinished = errors.New("a clip that may have the video is still being made")
 
+// ErrWithdrawn is for the MP4 of a clip that withdrawals have left without one.
+var ErrWithdrawn = errors.New("the clip's video was withdrawn, because a referee found that its worker had made it wrongly")
+
+// readHeadWithdrawing returns a head as it will be once the store has these withdrawals. So a store that takes no writes delays none.
+func (l *Library) readHeadWithdrawing(ctx context.Context, ref recording.Ref, pending []recording.Withdrawal) (*recording.Head, error) {
+	head, err := l.reader.Head(ctx, ref)
+	if err != nil || len(pending) == 0 || !isVisible(head) {
+		return head, err
+	}
+	found, err := stillToWithdraw(ctx, head, pending, l.wholePage)
+	if err != nil || len(found) == 0 {
+		return head, err
+	}
+	next := head.Withdrawing(found)
+	next.Pack = head.Pack
+	return next.SignAlone(l.network, l.recorder).Head, nil
+}
+
+// lostMP4 reports whether the store has a withdrawal that has left a clip with no MP4.
+func (l *Library) lostMP4(ctx context.Context, head *recording.Head) bool {
+	if !head.Ref.IsClip() || len(head.Manifest.Withdrawn) == 0 {
+		return false
+	}
+	stored, err := l.store.Head(ctx, head.Ref)
+	if err != nil || len(stored.Manifest.Withdrawn) == 0 {
+		return false
+	}
+	if _, _, err = l.store.ReadMP4(ctx, stored, 0, 1); !errors.Is(err, recording.ErrNotFound) {
+		return false
+	}
+	again, err := l.store.Head(ctx, head.Ref) // A further withdrawal may just have replaced it.
+	return err == nil && again.Pack == stored.Pack
+}
+
 // WithdrawFromRecordings takes renditions out of every stored recording of a channel that has them.
 // It is safe to repeat, and for several recorders at once.
 func (l *Library) WithdrawFromRecordings(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal) error {
-	return l.withdrawFromNewest(ctx, l.store.Recordings, channel, withdrawals, 0)
+	_, err := l.withdrawFromNewest(ctx, l.store.Recordings, channel, withdrawals, 0)
+	return err
 }
 
 // WithdrawFromClips does the same for clips, and takes as long as their number needs. now is the ledger's date, in Unix ms.
 func (l *Library) WithdrawFromClips(ctx context.Context, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64) error {
-	return l.withdrawFromNewest(ctx, l.store.Clips, channel, withdrawals, now)
+	// A recorder that has not heard of them can copy from a clip until that has been changed. Only the next pass lists its copy.
+	var done, newest uint32
+	newClips := func(ctx context.Context, channel recording.Channel) iter.Seq2[recording.Ref, error] {
+		return func(yield func(recording.Ref, error) bool) {
+			for ref, err := range l.store.Clips(ctx, channel) {
+				if newest = max(newest, ref.Number); err == nil && ref.Number <= done || !yield(ref, err) {
+					return
+				}
+			}
+		}
+	}
+	for ; ; done = newest {
+		if changed, err := l.withdrawFromNewest(ctx, newClips, channel, withdrawals, now); err != nil || !changed {
+			return err
+		}
+	}
 }
 
 type listNewestFirst func(context.Context, recording.Channel) iter.Seq2[recording.Ref, error]
 
 func (l *Library) withdrawFromNewest(
 	ctx context.Context, list listNewestFirst, channel recording.Channel, withdrawals []recording.Withdrawal, now uint64,
-) (failures error) {
+) (changed bool, failures error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(withdrawalStallLimit, cancel)
@@ -47,7 +97,7 @@ func (l *Library) withdrawFromNewest(
 	}
 	for ref, err := range list(ctx, channel) {
 		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return err
+			return changed, err
 		}
 		stalled.Reset(withdrawalStallLimit)
 		switch head, err := l.store.Head(ctx, ref); {
@@ -55,38 +105,44 @@ func (l *Library) withdrawFromNewest(
 		case err != nil: // Beginning again at each error would never reach the oldest of many.
 			failures = errors.Join(failures, err)
 		case head.Written < earliest:
-			return failures
+			return changed, failures
 		case !ref.IsClip() && !head.Deleted && !anyBefore(withdrawals, head.Next):
-			return failures // It ended before them all, as older recordings did.
+			return changed, failures // It ended before them all, as older recordings did.
 		case isUnfinishedClip(head) && now < head.Written+uint64(fillLimit.Milliseconds()):
 			failures = errors.Join(failures, errClipUnfinished)
 		default:
-			failures = errors.Join(failures, l.withdrawFrom(ctx, head, withdrawals))
+			found, err := stillToWithdraw(ctx, head, withdrawals, l.store.Page)
+			if len(found) > 0 {
+				changed, err = true, l.withdrawFrom(ctx, head, found)
+			}
+			failures = errors.Join(failures, err)
 		}
 	}
-	return failures
+	return changed, failures
 }
 
 func anyBefore(withdrawals []recording.Withdrawal, cursor recording.Cursor) bool {
 	return slices.ContainsFunc(withdrawals, func(w recording.Withdrawal) bool { return w.Before(cursor) })
 }
 
-func (l *Library) withdrawFrom(ctx context.Context, head *recording.Head, withdrawals []recording.Withdrawal) error {
-	var found []proof.Withdrawn
+type pageReader func(ctx context.Context, head *recording.Head, index int) ([]recording.Entry, error)
+
+func stillToWithdraw(ctx context.Context, head *recording.Head, withdrawals []recording.Withdrawal, read pageReader) (found []proof.Withdrawn, _ error) {
 	for index := range slices.Backward(head.Pages) {
-		page, err := l.store.Page(ctx, head, index)
+		page, err := read(ctx, head, index)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		found = append(found, head.StillToWithdraw(index*proof.PageEntries, page, withdrawals)...)
 		if !anyBefore(withdrawals, page[0].Cursor) {
 			break
 		}
 	}
-	switch {
-	case len(found) == 0:
-		return nil
-	case head.Ref.IsClip():
+	return found, nil
+}
+
+func (l *Library) withdrawFrom(ctx context.Context, head *recording.Head, found []proof.Withdrawn) error {
+	if head.Ref.IsClip() {
 		return l.replaceClip(ctx, head, head.Withdrawing(found))
 	}
 	return l.store.Write(ctx, head.Withdrawing(found).SignAlone(l.network, l.recorder))

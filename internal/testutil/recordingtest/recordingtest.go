@@ -133,6 +133,14 @@ type Owner struct{ recording.Reader }
 // MayShow implements library.Recorder.
 func (Owner) MayShow(*recording.Head) bool { return true }
 
+// Withdrawals implements library.Recorder.
+func (Owner) Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int) {
+	return nil, 0
+}
+
+// Date is an hour after all was written.
+func (Owner) Date() uint64 { return Written + 3_600_000 }
+
 // Newest implements library.Recorder.
 func (Owner) Newest(recording.Channel) (ref recording.Ref, known bool) { return ref, false }
 

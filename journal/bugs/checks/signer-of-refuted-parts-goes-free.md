@@ -12,3 +12,6 @@ A worker has one accused part at a time. If a referee's whole contains that one,
 **Tests.** `TestTheSignerOfPartsThatAWholeContradictsIsAccused`, and [the simulation](../../decisions/checks/simulated-cheats.md).
 
 **Cost.** Each low-latency output is compared once with its own parts, in memory. A job whose parts are contradicted waits for a referee.
+
+A reading of the code found the same mistake in takeovers. Another gateway's parts were compared only with parts that the new worker signed. They are now compared with slices of its whole.
+`TestAnotherGatewaysPartsAreHeldAgainstAWholeWhoseWorkerSignedNone` shows it.

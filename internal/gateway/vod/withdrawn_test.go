@@ -1,0 +1,34 @@
+package vod
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
+)
+
+type lowLatencyRegistry struct{ fakeRegistry }
+
+func (r *lowLatencyRegistry) Channel(name string) *registry.Channel {
+	channel := r.fakeRegistry.Channel(name)
+	channel.Settings.LowLatency = new(true)
+	return channel
+}
+
+func TestCachesKeepTheNewestRecordedSegmentsOfALowLatencyChannelBriefly(t *testing.T) {
+	store := recordingtest.NewStore(t)
+	id := recordingtest.Begin(t, store, news, 1).Write(strings.Repeat("s", 70)).Manifest.ID
+	client := recordingtest.Serve(t, recorderOf(t, store, store))
+	router := routerOf(New(new(lowLatencyRegistry), client, client, budget.New(64<<20)))
+	for number, want := range map[int]string{0: "public, max-age=600, immutable", 69: "public, max-age=2"} {
+		w := httptest.NewRecorder()
+		router.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/vod/"+id+"/"+recordingtest.SegmentFile("720p", number), nil))
+		require.Equal(t, want, w.Header().Get("Cache-Control"))
+	}
+}

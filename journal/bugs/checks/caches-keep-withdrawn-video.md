@@ -1,0 +1,12 @@
+# Caches kept withdrawn video
+
+**Found by** a tester. Through the shipped nginx, withdrawn parts lasted 61 s. Wholes, recorded segments and MP4s were still served at 75 s, when the run ended.
+
+**Cause.** Gateways told caches to keep a part for a minute, a recorded file for ten, and a live segment for a day, though a rerun could still be open. HTTP has no way to call an answer back.
+
+**Fix.** Parts, and segments that were shown in parts, are kept for 2 s. So are a low-latency channel's newest 60 recorded segments, and its clips and ready playlists, for two minutes after they were written.
+Other live segments are kept for a minute, which is longer than they are listed.
+
+**Tests.** `TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils` and `TestCachesKeepTheNewestRecordedSegmentsOfALowLatencyChannelBriefly` read the headers.
+
+**Cost.** A cache asks again every 2 s for low-latency video that viewers still want. A verdict that comes over two minutes late, from a referee that was away, can still leave recorded video in caches for ten minutes.
