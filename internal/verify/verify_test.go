@@ -226,3 +226,5 @@ func TestChecksThePlaylistsOfChromiumsOwnPlayer(t *testing.T) {
 		require.Equal(t, []string{"720p", "480p"}, []string{report.Renditions[0].Name, report.Renditions[1].Name})
 	}
 }
+
+func (*broadcast) Refuted(string) []playlist.Withdrawal { return nil }
