@@ -6,11 +6,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"time"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	maxPartBytes = proof.MaxOutputBytes + maxProofBytes
+	usualPart    = 333 * time.Millisecond
+	// partSlack covers rounding, and a part that a gateway lengthens to suit its target duration.
+	partSlack = 50 * time.Millisecond
 )
 
 // A listedPart is a URI at a place in a playlist. Another URI at that place is checked again.
@@ -23,35 +31,30 @@ type listedPart struct {
 // A passedPart has the bytes that a player decodes.
 type passedPart struct {
 	media []byte
-	last  bool
+	proof.Part
 }
 
 // checkAllParts checks a playlist's parts, and forgets those of the segments that it no longer lists.
-func (f *follower) checkAllParts(ctx context.Context, media *m3u8.Media) error {
-	position := proof.Position(media.MediaSequence)
+func (f *follower) checkAllParts(ctx context.Context, media *livePlaylist) error {
+	position := media.first()
 	maps.DeleteFunc(f.parts, func(listed listedPart, _ *passedPart) bool { return listed.position < position })
-	if hint := media.PreloadHint; hint != nil {
-		if _, err := resolve(f.base, hint.URI); err != nil {
-			return err
-		}
-	}
 	for _, segment := range media.Segments {
 		if err := f.checkParts(ctx, position, segment.Parts); err != nil {
 			return err
 		}
 		position++
 	}
-	return f.checkParts(ctx, position, media.Parts)
+	return f.checkParts(ctx, position, media.open.Parts)
 }
 
 // checkParts checks those that a playlist lists at a position, unless they have passed already.
 func (f *follower) checkParts(ctx context.Context, position proof.Position, parts []*m3u8.MediaPart) error {
+	var end time.Duration
 	for index, part := range parts {
-		var err error
-		if part.Gap {
-			err = f.checkGap(ctx, part.URI)
-		} else if listed := (listedPart{position, index, part.URI}); f.parts[listed] == nil {
-			err = f.checkPart(ctx, listed)
+		end += part.Duration
+		err := f.checkPart(ctx, listedPart{position, index, part.URI}, part.Gap)
+		if err == nil {
+			err = f.checkPartTag(position, parts[:index+1], end)
 		}
 		if err != nil {
 			return fmt.Errorf("%s %s, segment %d, part %d: %w", f.channel, f.result.Name, position, index, err)
@@ -60,44 +63,107 @@ func (f *follower) checkParts(ctx context.Context, position proof.Position, part
 	return nil
 }
 
-func (f *follower) checkPart(ctx context.Context, listed listedPart) error {
+func (f *follower) checkPart(ctx context.Context, listed listedPart, gap bool) error {
+	if gap {
+		return f.checkGap(ctx, listed.uri)
+	}
 	u, err := resolve(f.base, listed.uri)
+	if err != nil || f.parts[listed] != nil {
+		return err
+	}
+	served, err := get(ctx, u, maxPartBytes)
 	if err != nil {
 		return err
 	}
-	served, err := get(ctx, u, proof.MaxOutputBytes+maxProofBytes)
-	if err != nil {
-		return err
+	if f.parts[listed], err = f.provePart(listed, served.body); err == nil {
+		f.result.Parts++
 	}
-	media, p, err := proof.ParsePart(served.body)
+	return err
+}
+
+func (f *follower) provePart(listed listedPart, served []byte) (*passedPart, error) {
+	media, p, err := proof.ParsePart(served)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	got := proof.Segment{Channel: f.channel, Position: listed.position, Rendition: f.result.Name, Hash: proof.Sum(media)}
 	if err := p.Verify(f.Network, got, listed.index); err != nil {
-		return err
+		return nil, err
 	}
-	f.parts[listed] = &passedPart{media, p.Part.Last}
-	f.result.Parts++
+	return &passedPart{media, p.Part}, nil
+}
+
+// checkPartTag judges what the playlist says of the last of these parts, which it has end that far into their segment.
+// A part is never declared longer than the target duration, so one of the usual length may end before its frames do.
+func (f *follower) checkPartTag(position proof.Position, parts []*m3u8.MediaPart, end time.Duration) error {
+	index := len(parts) - 1
+	tag := parts[index]
+	if tag.Independent && index > 0 && f.result.Name != proof.AudioRendition {
+		return errors.New("the playlist says that a player can start at it, but only a segment's first part is sure to have a keyframe")
+	}
+	earliest, latest := time.Duration(0), proof.MaxParts*usualPart
+	if !tag.Gap {
+		part := f.parts[listedPart{position, index, tag.URI}]
+		signed := milliseconds(part.Input().DurationMs)
+		earliest, latest = signed, max(signed, time.Duration(len(parts))*usualPart)
+		if !part.Last {
+			joined, _, err := f.joinParts(position, parts)
+			if err != nil {
+				return err
+			}
+			earliest = spanOf(joined)
+		}
+	}
+	if end > latest+partSlack || tag.Duration.Round(time.Millisecond) < usualPart && end < earliest-partSlack {
+		return fmt.Errorf("the playlist has it end %v into its segment, and its signed frames end between %v and %v", end, earliest, latest)
+	}
 	return nil
 }
 
-// matchParts makes sure that viewers of the parts saw the same video as viewers of the segment.
-// A segment that a referee corrected need not begin with its parts, and the rest of those are then gaps.
-func (f *follower) matchParts(position proof.Position, parts []*m3u8.MediaPart, segment []byte) error {
-	var joined []byte
-	ended := false
+// spanOf returns the time from the first frame to the last, of the pictures if there are any. It is 0 for what no player could read.
+func spanOf(media []byte) time.Duration {
+	info, err := mpegts.Scan(media)
+	units := info.Video.Units
+	if len(units) == 0 {
+		units = info.Audio.Units
+	}
+	if err != nil || len(units) == 0 {
+		return 0
+	}
+	return time.Duration(units[len(units)-1].DTS.Sub(units[0].DTS)) * time.Millisecond / mpegts.TicksPerMs
+}
+
+// inputOfParts returns what was signed of a segment that is still open, or nil.
+func (f *follower) inputOfParts(position proof.Position, parts []*m3u8.MediaPart) *proof.Source {
+	if len(parts) == 0 || parts[0].Gap {
+		return nil
+	}
+	return f.parts[listedPart{position, 0, parts[0].URI}].Input()
+}
+
+// joinParts returns the start of the segment that they make up, and whether that is all of it. It returns nothing if one is a gap.
+func (f *follower) joinParts(position proof.Position, parts []*m3u8.MediaPart) (joined []byte, ended bool, _ error) {
 	for index, listed := range parts {
 		if listed.Gap {
-			return nil
+			return nil, false, nil
 		}
 		part := f.parts[listedPart{position, index, listed.URI}]
 		repeatedTables := joined[:min(len(joined), mpegts.TablesBytes)]
 		slice, ok := bytes.CutPrefix(part.media, repeatedTables)
 		if !ok {
-			return fmt.Errorf("part %d does not begin with the segment's tables", index)
+			return nil, false, fmt.Errorf("part %d does not begin with the segment's tables", index)
 		}
-		joined, ended = append(joined, slice...), part.last
+		joined, ended = append(joined, slice...), part.Last
+	}
+	return joined, ended, nil
+}
+
+// matchParts makes sure that viewers of the parts saw the same video as viewers of the segment.
+// A segment that a referee corrected need not begin with its parts, and the rest of those are then gaps.
+func (f *follower) matchParts(position proof.Position, parts []*m3u8.MediaPart, segment []byte) error {
+	joined, ended, err := f.joinParts(position, parts)
+	if err != nil {
+		return err
 	}
 	if !bytes.HasPrefix(segment, joined) || ended && len(joined) < len(segment) {
 		return errors.New("its parts are signed, but are not the same video as the segment")

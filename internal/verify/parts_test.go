@@ -37,7 +37,7 @@ func newBroadcastInParts() *broadcast {
 			served := b.keep(servedPart("news", position, index, slices.Concat(tables, slice(position, index))))
 			b.parts = append(b.parts, playlist.Part{Position: position, Index: index, DurationMs: 333, Renditions: []playlist.PartRendition{{Name: "720p", Hash: served}}})
 		}
-		e := playlist.Entry{Position: position, DurationMs: 1000}
+		e := playlist.Entry{Position: position, DurationMs: 2000}
 		e.Proof = b.keep(canon.Marshal(signers.Prove("news", position, false, whole)))
 		e.Renditions = []playlist.Rendition{{Name: "720p", Hash: b.keep(whole), Width: 1280, Height: 720, Codecs: "avc1.64001f"}}
 		b.entries = append(b.entries, e)

@@ -16,7 +16,7 @@ const (
 		`|#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS(,(GROUP-ID|NAME|LANGUAGE|INSTREAM-ID|AUTOSELECT)=` + attributeValue + `)+` +
 		`|#EXT-X-STREAM-INF:BANDWIDTH=\d+(,(AVERAGE-BANDWIDTH|CODECS|RESOLUTION|FRAME-RATE|VIDEO-RANGE|CLOSED-CAPTIONS)=` + attributeValue + `)*`
 	attributeValue = `([\w.]+|"[\w.,+-]*")`
-	mediaLine      = `#EXT-X-(TARGETDURATION|MEDIA-SEQUENCE|DISCONTINUITY-SEQUENCE):\d+|#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES` +
+	mediaLine      = `#EXT-X-TARGETDURATION:2|#EXT-X-(MEDIA-SEQUENCE|DISCONTINUITY-SEQUENCE):\d+|#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES` +
 		`|#EXT-X-(DISCONTINUITY|GAP|ENDLIST)|#EXT-X-PROGRAM-DATE-TIME:[\dTZ:.-]+|#EXTINF:[\d.]+,`
 	partLine = `|#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=[\d.]+|#EXT-X-PART-INF:PART-TARGET=[\d.]+` +
 		`|#EXT-X-PART:DURATION=[\d.]+,URI="` + uriPattern + `"(,INDEPENDENT=YES|,GAP=YES)?|#EXT-X-PRELOAD-HINT:TYPE=PART,URI="` + uriPattern + `"` +
@@ -29,21 +29,22 @@ var (
 	lowLatencyLines = regexp.MustCompile(`^(` + mediaLine + partLine + anyLine + `)$`)
 )
 
+const unwritten = "which no gateway writes: a player could play other bytes than those checked"
+
 // checkLines refuses a playlist with a line that is not allowed, or with more URIs than the parser found in it.
 func checkLines(playlist *url.URL, text []byte, allowed *regexp.Regexp, parsed int) error {
-	const cause = "which no gateway writes: a player could play other bytes than those checked"
 	for line := range bytes.Lines(text) {
 		line = bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
 		if !allowed.Match(line) {
 			quoted := fmt.Sprintf("%.100q", line)
-			return fmt.Errorf("%s has %s, %s", playlist, quoted[1:len(quoted)-1], cause)
+			return fmt.Errorf("%s has %s, %s", playlist, quoted[1:len(quoted)-1], unwritten)
 		}
 		if len(line) > 0 && line[0] != '#' {
 			parsed--
 		}
 	}
 	if parsed < 0 {
-		return fmt.Errorf("%s has a URI with no tag, %s", playlist, cause)
+		return fmt.Errorf("%s has a URI with no tag, %s", playlist, unwritten)
 	}
 	return nil
 }
