@@ -2,12 +2,9 @@ package hls
 
 import (
 	"fmt"
-	"math"
 	"net/url"
-	"strconv"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -15,8 +12,6 @@ import (
 
 const (
 	lowLatencySuffix = ".ll"
-	// Parts are declared to last leastTargetMs at most. At a frame rate that makes them longer, that rises in steps, so that it seldom changes.
-	leastTargetMs, targetStepMs = 334, 40
 	// segmentsWithParts is how many of the last segments are listed with their parts.
 	segmentsWithParts = 3
 )
@@ -35,51 +30,14 @@ func isSource(rung proof.Profile) bool {
 	return rung.Name == proof.SourceRendition && !rung.Transcoded()
 }
 
-// A partClock follows one rendition through the parts of its segments. Both times are from the start of the segment.
-type partClock struct{ nominalTicks, ticks uint32 }
-
-// advance returns the duration of the next part, in ticks. It is never 0, which players take for a missing duration.
-func (c *partClock) advance(part *playlist.Part, rendition string) uint32 {
-	if part.Index == 0 {
-		*c = partClock{}
-	}
-	c.nominalTicks += part.DurationMs * mpegts.TicksPerMs
-	start, end := c.ticks, c.nominalTicks
-	if r := part.Find(rendition); r != nil && r.EndTicks > 0 {
-		end = r.EndTicks
-	}
-	c.ticks = max(end, start+1)
-	return c.ticks - start
-}
-
-// seconds has up to five decimals.
-func seconds(ticks uint32) string {
-	return strconv.FormatFloat(math.Round(float64(ticks)*100/mpegts.TicksPerMs)/1e5, 'f', -1, 64)
-}
-
-// appendPartTarget goes on with the line of EXT-X-SERVER-CONTROL. All renditions have the same, and no part is longer.
-func appendPartTarget(b []byte, view *playlist.View) []byte {
-	const step = targetStepMs * mpegts.TicksPerMs
-	target := uint32(leastTargetMs * mpegts.TicksPerMs)
-	for _, rung := range view.Ladder {
-		var clock partClock
-		for i := range view.Parts {
-			if ticks := clock.advance(&view.Parts[i], rung.Name); ticks > target {
-				target = (ticks + step - 1) / step * step
-			}
-		}
-	}
-	return fmt.Appendf(b, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", seconds(3*target), seconds(target))
-}
-
-func appendParts(b []byte, parts []playlist.Part, rendition, folder string) []byte {
-	var clock partClock
+func appendParts(b []byte, view *playlist.View, position proof.Position, rendition, folder string) []byte {
+	parts, clock := view.PartsAt(position), partClock{rendition: rendition, target: partTarget(view, rendition)}
 	for i := range parts {
 		part := &parts[i]
-		b = fmt.Appendf(b, `#EXT-X-PART:DURATION=%s,URI="%s/%d.%d.ts"`, seconds(clock.advance(part, rendition)), folder, part.Position, part.Index)
+		b = fmt.Appendf(b, `#EXT-X-PART:DURATION=%s,URI="%s/%d.%d.ts"`, seconds(clock.advance(part)), folder, part.Position, part.Index)
 		if part.Find(rendition) == nil {
 			b = append(b, ",GAP=YES"...)
-		} else if part.Index == 0 {
+		} else if isIndependent(part, rendition) {
 			b = append(b, ",INDEPENDENT=YES"...)
 		}
 		b = append(b, '\n')
@@ -91,7 +49,7 @@ func appendParts(b []byte, parts []playlist.Part, rendition, folder string) []by
 func appendLiveEdge(b []byte, view *playlist.View, rendition, folder string) []byte {
 	open := view.PartsAt(view.Next())
 	if len(open) > 0 {
-		b = appendParts(appendStart(b, open[0].Discontinuity, open[0].Time), open, rendition, folder)
+		b = appendParts(appendStart(b, open[0].Discontinuity, open[0].Time), view, view.Next(), rendition, folder)
 	}
 	b = fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%s/%d.%d.ts\"\n", folder, view.Next(), len(open))
 

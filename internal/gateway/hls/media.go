@@ -26,7 +26,7 @@ func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
 	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
 	b = append(b, mediaHead...)
 	if withParts {
-		b = appendPartTarget(b, view)
+		b = appendPartTarget(b, view, rendition)
 	}
 	b = append(b, "\n#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)
@@ -41,7 +41,7 @@ func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
 		}
 		b = appendStart(b, entry.Discontinuity, entry.Time)
 		if withParts && entry.Position >= firstWithParts(view) {
-			b = appendParts(b, view.PartsAt(entry.Position), rendition, folder)
+			b = appendParts(b, view, entry.Position, rendition, folder)
 		}
 		b = appendSegment(b, entry, rendition, folder)
 	}

@@ -1,0 +1,106 @@
+package hls
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// cutAt returns a position's parts as a gateway cuts them, of a picture and of its sound at 48 kHz. Times are whole ms, as by RTMP.
+func cutAt(position proof.Position, fps float64, dropped func() bool) (parts []playlist.Part) {
+	const soundFrame = 1920
+	frame, before := 0.0, 0.0
+	ticks := func(frame float64) uint32 { return uint32(frame*1000/fps+0.5) * 90 }
+	for i := range 6 {
+		for boundary := uint32(i+1)*30000 - 180; ticks(frame) < boundary; {
+			for before, frame = frame, frame+1; dropped(); {
+				frame++
+			}
+		}
+		video, audio := ticks(frame), (ticks(before)/soundFrame+1)*soundFrame
+		if i == 5 {
+			video, audio = 180_000, 180_000
+		}
+		parts = append(parts, playlist.Part{Position: position, Index: i, Last: i == 5, DurationMs: 333,
+			Renditions: []playlist.PartRendition{{Name: "720p", EndTicks: video}, {Name: proof.AudioRendition, EndTicks: audio}}})
+	}
+	return parts
+}
+
+// watchParts reloads both renditions at each of 40 segments' parts, and holds them to RFC 8216bis, 4.4.4.9 and 6.2.1.
+func watchParts(t require.TestingT, cut func(proof.Position) []playlist.Part) {
+	head := regexp.MustCompile(`HOLD-BACK=([\d.]+)\n.*TARGET=([\d.]+)`)
+	line := regexp.MustCompile(`PART:DURATION=([\d.]+),URI="\w+/\d+\.(\d)\.ts"(.*)`)
+	number := func(text string) float64 { n, _ := strconv.ParseFloat(text, 64); return n }
+	view := &playlist.View{Ladder: []proof.Profile{proof.DefaultLadder()[0], {Name: proof.AudioRendition}}}
+	heads := map[string]string{}
+	for position := range proof.Position(40) {
+		for _, part := range cut(position) {
+			view.Parts = append(view.Parts, part)
+			for _, rung := range view.Ladder {
+				text := string(renderMedia(view, rung, lowLatency))
+				declared := head.FindStringSubmatch(text)
+				if heads[rung.Name] == "" {
+					heads[rung.Name] = declared[0]
+				}
+				require.Equal(t, heads[rung.Name], declared[0], "the target changed on air")
+				target := number(declared[2])
+				require.GreaterOrEqual(t, number(declared[1])+1e-9, 3*target)
+				for _, listed := range line.FindAllStringSubmatch(text, -1) {
+					require.LessOrEqual(t, number(listed[1]), target)
+					if listed[2] != "5" && listed[3] == "" {
+						require.GreaterOrEqual(t, number(listed[1]), 0.85*target, "a part is too short for its target: %s", listed[0])
+					}
+				}
+			}
+		}
+		view.Entries = append(view.Entries, playlist.Entry{Position: position, DurationMs: 2000})
+		view.Parts = view.Parts[max(0, len(view.Parts)-6*playlist.PartsKeptFor):]
+	}
+}
+
+func never() bool { return false }
+
+func TestThePartTargetHoldsAndPartsFitItThoughFramesAreDropped(t *testing.T) {
+	for _, fps := range []float64{12, 15, 20, 24000.0 / 1001, 24, 25, 30000.0 / 1001, 30, 48, 50, 60000.0 / 1001, 60} {
+		t.Run(fmt.Sprint(fps), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(1, uint64(fps)))
+			watchParts(t, func(p proof.Position) []playlist.Part {
+				return cutAt(p, fps, func() bool { return p > 0 && random.IntN(4) == 0 })
+			})
+		})
+	}
+}
+
+func TestThePartTargetHoldsWhenAnEncoderReturnsAtAnotherUsualRate(t *testing.T) {
+	watchParts(t, func(p proof.Position) []playlist.Part { return cutAt(p, []float64{30, 25, 50, 24}[p/10], never) })
+}
+
+func TestASteadyStreamsPartsHaveTheirTrueDurations(t *testing.T) {
+	for _, fps := range []float64{5, 10, 12.5, 15, 20, 24, 25, 30000.0 / 1001, 30, 50, 60} {
+		view := &playlist.View{Parts: cutAt(0, fps, never)[:5], Ladder: []proof.Profile{proof.DefaultLadder()[0], {Name: proof.AudioRendition}}}
+		for _, rung := range view.Ladder {
+			start := uint32(0)
+			for i, part := range view.Parts {
+				end := part.Find(rung.Name).EndTicks
+				require.Contains(t, string(renderMedia(view, rung, lowLatency)), fmt.Sprintf(`=%s,URI="%s/0.%d.ts"`, seconds(end-start), rung.Name, i), fps)
+				start = end
+			}
+		}
+	}
+}
+
+func TestPartsFitTheirTargetAtTenFramesASecond(t *testing.T) {
+	if knownbug.Fails(t, "a part is too short for its target") {
+		return
+	}
+	watchParts(t, func(p proof.Position) []playlist.Part { return cutAt(p, 10, never) })
+}

@@ -1,0 +1,21 @@
+# One part target for a broadcast
+
+**Problem.** `PART-TARGET` was the longest recent part of any rendition, rounded up. HLS lets it never change, and wants each part to last from 85% of it to all of it. [Both rules were broken](../../bugs/viewers/part-target-changed-on-air.md).
+
+Three wishes conflict when frames are dropped where a part ends: a fixed target, parts that fit it, and [true durations](low-latency-playlists.md#durations-must-be-true), which Shaka Player needs.
+
+| Option | Why not |
+|---|---|
+| Cut parts to fit | Workers, referees and gateways all cut by one rule, so it would be a new engine. And no cut fits a hole that is longer than the target |
+| Keep the highest target so far, in the ledger | It still changes once, and one hole of 8 frames leaves every later part under 85% |
+| One long target for all | At 0.4 s every part at 30 frames a second is too short |
+| A fixed target, and true durations | Parts then exceed it, which is as much a breach as the change was |
+| The signed frame rate | Parts in the ledger do not carry it, so it needs a new field and a version. Their durations already show it |
+| **A target from the frame rate, and declared durations that fit it** | Taken. A steady stream's durations are still true |
+
+The target is 0.36 s, and not 0.334, because that suits 24, 25, 30, 50 and 60 frames a second alike. So it also holds when an encoder returns at another of those, and it leaves 27 ms for jitter before a duration is bent.
+Lower rates get their own target, from the shortest first part of the last eight segments. Dropped frames can only lengthen a first part, so they move it only if they strike all eight, or a channel's very first.
+
+The audio rendition's last part takes the rest of its segment, which had raised everyone's target to 0.4. HLS lets renditions differ in target, so it has its own. Its parts are all marked `INDEPENDENT`, which they are, and which frees them from the 85%.
+
+**What stays.** At 10 frames a second, parts have 4, 3 and 3 frames, and no target fits both lengths. To declare them longer would spoil every segment in Shaka, so they stay true and short. `TestPartsFitTheirTargetAtTenFramesASecond` is marked.
