@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/ingest/repair"
+	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 const (
-	adtsHeaderBytes = 7
 	// maxAudioFrames is 20 s at 96 kHz, and at most 16 MiB.
 	maxAudioFrames = 2000
 	// maxAudioNoise is twice the largest frame.
@@ -20,14 +20,9 @@ const (
 	tooFast, maxHurried = 3, 20
 )
 
-var sampleRates = [16]ticks{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
-
-// An audioFormat is the profile, sample rate and channels of an ADTS header. It is never zero.
-type audioFormat uint16
-
 type audioFrame struct {
 	pts, duration ticks
-	format        audioFormat
+	format        aac.Format
 	data          []byte
 	// filler says that it is silence which the segmenter has made.
 	filler bool
@@ -61,17 +56,12 @@ var errLayout = errors.New("players cannot tell this AAC's channel layout; send 
 
 // readADTS returns the frame at the start of data and its size, which is 0 if there is none.
 func readADTS(data []byte) (f audioFrame, size int) {
-	if len(data) < adtsHeaderBytes {
+	h := aac.ReadHeader(data)
+	if h.Size == 0 {
 		return f, 0
 	}
-	rate := sampleRates[data[2]>>2&15]
-	size = int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5]>>5)
-	if data[0] != 0xff || data[1]&0xf6 != 0xf0 || rate == 0 || size <= adtsHeaderBytes {
-		return f, 0
-	}
-	f.duration = (ticks(data[6]&3+1)*1024*second + rate/2) / rate
-	f.format = audioFormat(data[2]&0xfd)<<8 | audioFormat(data[3]&0xc0) | 1
-	return f, size
+	rate := ticks(h.Format.SampleRate())
+	return audioFrame{duration: (ticks(h.Blocks)*aac.BlockSamples*second + rate/2) / rate, format: h.Format}, h.Size
 }
 
 // framed reports whether data starts with a whole frame that ends with it, or where another starts.
@@ -82,17 +72,6 @@ func framed(data []byte) bool {
 	}
 	_, next := readADTS(data[size:])
 	return next > 0
-}
-
-// placed reports whether a frame gives its channel layout, as a number or in its first element (ISO/IEC 13818-7).
-// Encoders give any other layout only once, which a viewer who joins later never sees.
-func placed(frame []byte) bool {
-	const layoutElement = 5
-	first := adtsHeaderBytes
-	if frame[1]&1 == 0 {
-		first += 2 * int(frame[6]&3+1) // The positions of its blocks, and a checksum.
-	}
-	return frame[2]&1 != 0 || frame[3]>>6 != 0 || first < len(frame) && frame[first]>>5 == layoutElement
 }
 
 func (s *Segmenter) addAudio(pes mpegts.Frame) error {
@@ -149,7 +128,7 @@ func (a *audioTrack) checkClock() error {
 // addADTSFrames passes on each whole frame in data, and keeps the rest. untimed says that the first has no timestamp of its own.
 func (s *Segmenter) addADTSFrames(data []byte, untimed bool) error {
 	a, searching := &s.audio, false
-	for len(data) >= adtsHeaderBytes {
+	for len(data) >= aac.HeaderBytes {
 		f, size := readADTS(data)
 		// After a loss the PES packet may start inside a frame, where one header may be chance.
 		searching = size == 0 || searching && !framed(data)
@@ -164,7 +143,7 @@ func (s *Segmenter) addADTSFrames(data []byte, untimed bool) error {
 			break
 		}
 		a.noise = 0
-		if placed(data[:size]) {
+		if aac.HasLayout(data[:size]) {
 			a.unplaced = 0
 		} else if a.unplaced++; a.unplaced > 2 { // Fewer may be damage.
 			return errLayout
@@ -184,7 +163,7 @@ func (s *Segmenter) addADTSFrames(data []byte, untimed bool) error {
 
 // audioLength returns how long the frames at the start of data last.
 func audioLength(data []byte) (total ticks) {
-	for len(data) >= adtsHeaderBytes {
+	for len(data) >= aac.HeaderBytes {
 		f, size := readADTS(data)
 		if size == 0 {
 			break

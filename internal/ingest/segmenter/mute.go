@@ -1,5 +1,7 @@
 package segmenter
 
+import "github.com/tombola-live/tombola/internal/media/aac"
+
 // This file puts silence where the video goes on and the audio does not, as with an encoder that sends nothing while it is muted.
 // Some players never get a track back once a segment has lacked it.
 
@@ -49,6 +51,17 @@ func (s *Segmenter) passAudio(q queued) error {
 	return s.placeAudio(q.sound)
 }
 
+// fillToLastPicture has the tracks end together. Near a recording's end, Chromium's own player stops for good at a hole of over two frames.
+func (s *Segmenter) fillToLastPicture() error {
+	u := &s.interleaver.mute
+	end := u.last.Near(s.end().Stamp())
+	if hole := end - u.next; s.video.unshown() == 0 || hole <= 2*u.like.duration || hole > maxLength {
+		return nil
+	}
+	u.filling = true
+	return s.fill(end)
+}
+
 // fill adds silence up to a time. Players get over a short hole by themselves.
 func (s *Segmenter) fill(until ticks) error {
 	u := &s.interleaver.mute
@@ -56,7 +69,7 @@ func (s *Segmenter) fill(until ticks) error {
 	if u.like.data == nil || !u.filling && (until-from <= slack || until-from > 2*skew) || until-from < u.like.duration/2 {
 		return nil
 	}
-	data := silenceLike(u.like.data)
+	data := aac.SilenceLike(u.like.data)
 	if data == nil {
 		return nil
 	}

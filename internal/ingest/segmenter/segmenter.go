@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/repair"
+	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -85,7 +86,7 @@ type tracks struct {
 	picture h26x.Picture
 	// hdr is the code point of PQ or HLG, or 0.
 	hdr   uint8
-	audio audioFormat
+	audio aac.Format
 }
 
 // New returns a segmenter that calls emit with each chunk.
@@ -120,7 +121,12 @@ func (s *Segmenter) Left() time.Duration {
 }
 
 // Flush emits all that has been added, however short. More may be added afterwards.
-func (s *Segmenter) Flush() error {
+func (s *Segmenter) Flush() error { return s.flush(false) }
+
+// End is Flush for a stream that is over.
+func (s *Segmenter) End() error { return s.flush(true) }
+
+func (s *Segmenter) flush(ended bool) error {
 	if err := s.releaseFrames(); err != nil {
 		return err
 	}
@@ -128,6 +134,11 @@ func (s *Segmenter) Flush() error {
 	defer func() { s.flushing = false }()
 	if err := s.releaseAll(); err != nil {
 		return err
+	}
+	if ended {
+		if err := s.fillToLastPicture(); err != nil {
+			return err
+		}
 	}
 	if err := s.flushTimeline(); err != nil {
 		return err

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"sync"
 
+	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
@@ -40,7 +41,7 @@ func (s *Segmenter) standIn(absent *lane) error {
 	}
 	switch video, audio := s.TracksOnAir(); {
 	case absent == &m.audio && audio && len(m.video.queue) > 0:
-		silence := silenceLike(usualSound)
+		silence := aac.SilenceLike(usualSound)
 		m.mute.like, _ = readADTS(silence)
 		m.mute.like.data, m.mute.next, m.mute.filling = silence, m.video.queue[0].at, true
 		absent.absent = true

@@ -41,6 +41,22 @@ func nals(frame []byte) iter.Seq[nal] {
 	}
 }
 
+// Units splits an Annex B frame into its NAL units, without their start codes.
+func Units(frame []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) { nals(frame)(func(n nal) bool { return yield(n) }) }
+}
+
+// FirstSets returns a frame's first parameter set of each kind, or nil. Only HEVC has a VPS.
+func FirstSets(codec Codec, frame []byte) (vps, sps, pps []byte) {
+	first := map[nalRole]nal{}
+	for unit := range nals(frame) {
+		if role := unit.role(codec); first[role] == nil {
+			first[role] = unit
+		}
+	}
+	return first[roleVideoSet], first[roleSequence], first[roleParameters]
+}
+
 type nalRole uint8
 
 const (

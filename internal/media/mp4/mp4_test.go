@@ -1,6 +1,7 @@
 package mp4_test
 
 import (
+	"encoding/binary"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mp4"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
@@ -29,10 +31,15 @@ func join(t *testing.T, segments ...string) (string, error) {
 			return "", err
 		}
 	}
+	return save(t, &file), nil
+}
+
+func save(t *testing.T, file *mp4.File) string {
 	pieces, err := file.Finish()
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "joined.mp4")
-	return path, os.WriteFile(path, slices.Concat(pieces...), 0o600)
+	require.NoError(t, os.WriteFile(path, slices.Concat(pieces...), 0o600))
+	return path
 }
 
 // frames returns the hash of each that ffmpeg decodes of a track.
@@ -80,4 +87,63 @@ func TestATrackThatBeginsMidwayKeepsItsFramesAndItsTime(t *testing.T) {
 		start, _ := strconv.ParseFloat(strings.Trim(string(text), ",\n"), 64)
 		require.InDelta(t, 1, start, 0.15, track)
 	}
+}
+
+func TestBFramesThatFollowPicturesWithNoneAreShownOnTime(t *testing.T) {
+	var file mp4.File
+	for i, flags := range []string{"-bf 0", "-bf 3", "-bf 0"} {
+		data, err := os.ReadFile(segment(t, "160x90", flags+" -an -output_ts_offset "+strconv.Itoa(10+i)))
+		require.NoError(t, err)
+		require.NoError(t, file.Add(data, false))
+	}
+	text, err := exec.Command("ffprobe", "-v", "error", "-show_entries", "frame=pts", "-of", "default=nw=1:nk=1", save(t, &file)).Output()
+	require.NoError(t, err)
+	times := strings.Fields(string(text))
+	require.Len(t, times, 90)
+	for i, at := range times {
+		require.Equal(t, strconv.Itoa(3000*i), at)
+	}
+}
+
+func TestEachFormOfADTSGivesItsSound(t *testing.T) {
+	plain := segment(t, "160x90", "-vn -pes_payload_size 0 -muxdelay 0")
+	data, err := os.ReadFile(plain)
+	require.NoError(t, err)
+	info, err := mpegts.Scan(data)
+	require.NoError(t, err)
+	sum := []byte{0xab, 0xcd}
+	for name, c := range map[string]struct {
+		checksums bool
+		body      func(a, b []byte) []byte
+	}{
+		"two blocks": {false, func(a, b []byte) []byte { return slices.Concat(a, b) }},
+		"two blocks with checksums": {true, func(a, b []byte) []byte {
+			return slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(len(a)+2)), sum, a, sum, b, sum)
+		}},
+	} {
+		w := mpegts.NewWriter(0, mpegts.AAC, "", 0)
+		for pair := range slices.Chunk(info.Audio.Frames()[:40], 2) {
+			frame := slices.Concat(pair[0].Data[:7], c.body(pair[0].Data[7:], pair[1].Data[7:]))
+			frame[4], frame[5], frame[6] = byte(len(frame)>>3), byte(len(frame)<<5), frame[6]|1
+			if c.checksums {
+				frame[1] &^= 1
+			}
+			w.Audio(mpegts.Frame{PTS: pair[0].PTS, DTS: pair[0].PTS, Data: frame})
+		}
+		var file mp4.File
+		require.NoError(t, file.Add(w.Bytes(), false), name)
+		require.Equal(t, frames(t, "a", plain)[:40], frames(t, "a", save(t, &file)), name)
+	}
+}
+
+func TestALeapThatNothingAnnouncedIsNotFilledWithHoursOfSilence(t *testing.T) {
+	var file mp4.File
+	for _, offset := range []string{"10", "20000"} {
+		data, err := os.ReadFile(segment(t, "160x90", "-output_ts_offset "+offset))
+		require.NoError(t, err)
+		require.NoError(t, file.Add(data, false))
+	}
+	text, err := exec.Command("ffprobe", "-v", "error", "-show_entries", "format=duration", "-of", "csv=p=0", save(t, &file)).Output()
+	require.NoError(t, err)
+	require.Regexp(t, `^2\.`, string(text))
 }

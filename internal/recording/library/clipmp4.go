@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mp4"
@@ -15,35 +16,39 @@ const (
 	// An MP4 is made in memory, and read in pieces.
 	maxMP4Bytes, mp4PieceBytes = 128 << 20, 1 << 20
 	mp4SegmentsAtOnce          = 16
+	// At a bitrate that can reach the limit, MPEG-TS adds less than an eighth.
+	maxMP4SegmentBytes = maxMP4Bytes + maxMP4Bytes/8
 )
 
-// mp4Choices picks the highest transcoded rendition that fits. The source and the sound come last.
-func mp4Choices(ladder []proof.Profile, entries []recording.Entry) ([]string, error) {
-	for _, rung := range slices.Concat(proof.Transcoded(ladder), ladder) {
-		choices := recording.ChoicesFor(ladder, rung.Name)
-		if fitsMP4(entries, choices) && (rung.Name != proof.AudioRendition || len(ladder) == 1) {
-			return choices, nil
+var errMP4TooLarge = invalid("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
+
+// mp4Renditions returns those to make an MP4 of, best first. The source leads if it is all there in H.264, which every player has.
+func mp4Renditions(ladder []proof.Profile, entries []recording.Entry) (names []string) {
+	for _, rung := range ladder {
+		if rung.Name != proof.AudioRendition || len(ladder) == 1 {
+			names = append(names, rung.Name)
 		}
 	}
-	return nil, invalid("the clip's MP4 would be over %d MiB in every rendition; make it shorter", maxMP4Bytes>>20)
+	if i := slices.Index(names, proof.SourceRendition); i >= 0 && slices.ContainsFunc(entries, lacksPlainSource) {
+		names = append(slices.Delete(names, i, i+1), proof.SourceRendition)
+	}
+	return names
 }
 
-func fitsMP4(entries []recording.Entry, choices []string) bool {
+func mayFitMP4(entries []recording.Entry, choices []string) bool {
 	size := 0
 	for _, e := range entries {
 		if r := recording.Choose(e.Listing, choices); r != nil {
 			size += int(r.Bytes)
 		}
 	}
-	return size <= maxMP4Bytes
+	return size <= maxMP4SegmentBytes
 }
 
-var onlySource = []string{proof.SourceRendition}
-
-// lacksSource reports whether an entry has video, but not the broadcaster's own.
-func lacksSource(e recording.Entry) bool {
-	r := recording.Choose(e.Listing, onlySource)
-	return e.Gap == 0 && (r == nil || r.Flags&playlist.Substitute != 0)
+// lacksPlainSource reports whether an entry has video, but not the broadcaster's own in H.264.
+func lacksPlainSource(e recording.Entry) bool {
+	r := recording.Choose(e.Listing, []string{proof.SourceRendition})
+	return e.Gap == 0 && (r == nil || r.Flags&playlist.Substitute != 0 || strings.Contains(r.Codecs, "hvc1"))
 }
 
 // storeMP4 makes a clip's from some entries of a source, and returns its size.
@@ -55,18 +60,17 @@ func (l *Library) storeMP4(ctx context.Context, source *recording.Head, entries 
 	return l.store.WriteMP4(ctx, clip, parts)
 }
 
-func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry) ([][]byte, error) {
-	if !slices.ContainsFunc(entries, lacksSource) && fitsMP4(entries, onlySource) {
-		// Unlike a worker's output, it may be in a form that the MP4 cannot take, such as HEVC.
-		if parts, err := l.joinMP4(ctx, source, entries, onlySource); !errors.As(err, new(InvalidError)) {
-			return parts, err
+// makeMP4 takes the best rendition that one MP4 can hold.
+func (l *Library) makeMP4(ctx context.Context, source *recording.Head, entries []recording.Entry) (parts [][]byte, err error) {
+	err = errMP4TooLarge
+	for _, name := range mp4Renditions(source.Ladder, entries) {
+		if choices := recording.ChoicesFor(source.Ladder, name); mayFitMP4(entries, choices) {
+			if parts, err = l.joinMP4(ctx, source, entries, choices); !errors.As(err, new(InvalidError)) {
+				break
+			}
 		}
 	}
-	choices, err := mp4Choices(source.Ladder, entries)
-	if err != nil {
-		return nil, err
-	}
-	return l.joinMP4(ctx, source, entries, choices)
+	return parts, err
 }
 
 func (l *Library) joinMP4(ctx context.Context, source *recording.Head, entries []recording.Entry, choices []string) ([][]byte, error) {
@@ -98,6 +102,13 @@ func (l *Library) joinMP4(ctx context.Context, source *recording.Head, entries [
 	parts, err := file.Finish()
 	if err != nil {
 		return nil, invalid("no MP4 can be made of the clip: %v", err)
+	}
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if size > maxMP4Bytes {
+		return nil, errMP4TooLarge
 	}
 	return parts, nil
 }

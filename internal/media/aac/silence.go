@@ -1,4 +1,4 @@
-package segmenter
+package aac
 
 // The elements of a block of AAC (ISO/IEC 13818-7, 8.2), and those that each channel configuration has.
 const (
@@ -11,13 +11,13 @@ var channelElements = [8][]uint64{
 	7: {oneChannel, twoChannels, twoChannels, twoChannels, lowFrequency},
 }
 
-// silenceLike returns an ADTS frame of the same format, whose channels have no bands. It is nil for a layout that has no number.
-func silenceLike(frame []byte) []byte {
-	elements := channelElements[frame[2]&1<<2|frame[3]>>6]
+// SilenceLike returns an ADTS frame of the same format, whose channels have no bands. It is nil for a layout that has no number.
+func SilenceLike(frame []byte) []byte {
+	elements := channelElements[formatOf(frame).Layout()]
 	if elements == nil {
 		return nil
 	}
-	data, at := []byte{0xff, frame[1] | 1, frame[2], frame[3] & 0xf0, 0, 0x1f, 0xfc}, 8*adtsHeaderBytes
+	data, at := []byte{0xff, frame[1] | 1, frame[2], frame[3] & 0xf0, 0, 0x1f, 0xfc}, 8*HeaderBytes
 	put := func(bits int, value uint64) {
 		for bits--; bits >= 0; bits, at = bits-1, at+1 {
 			if at%8 == 0 {
