@@ -163,6 +163,7 @@ func requireRenditions(t *testing.T, c channel, sample samples.Sample, parts []s
 		pictures, sounds := samples.Decode(t, files...)
 		switch sample.Name {
 		case "late-video.flv":
+			sounds = requireFilled(t, sounds, pictures, len(audio), false)
 			pictures = requireFilled(t, pictures, sounds, len(video), true)
 		case "late-audio.flv", "audio-stops.flv":
 			sounds = requireFilled(t, sounds, pictures, len(audio), sample.Name == "late-audio.flv")

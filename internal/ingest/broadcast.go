@@ -265,7 +265,7 @@ func (b *Broadcast) Finish() error {
 	case errors.Is(cause, ErrUnauthorized): // It would be refused too.
 	case !b.onAir && (errors.Is(cause, ErrMalformed) || OutOfMemory(cause)): // It must not take the channel over with the little that came before.
 	default:
-		b.Feed(func() error { unflushed = Malformed(b.cutter.Flush()); return unflushed })
+		b.Feed(func() error { unflushed = Malformed(b.cutter.End()); return unflushed })
 	}
 	undecodable := Malformed(b.cutter.Undecodable())
 	b.abandon(errAbandoned)

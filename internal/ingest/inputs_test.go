@@ -81,7 +81,7 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 	require.Len(t, want, sample.Frames)
 	_, audio := samples.Decode(t, parts...)
 
-	discontinuities, audioFrames, muted := 0, 0, sample.Name == "late-audio.flv" || sample.Name == "audio-stops.flv"
+	discontinuities, audioFrames, muted := 0, 0, sample.Name == "late-audio.flv" || sample.Name == "audio-stops.flv" || sample.Name == "late-video.flv" // Its sound ends 0.1 s early.
 	for i, s := range segments {
 		t.Logf("%d ms, pre-roll %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
 		require.EqualValues(t, i, s.Source.Position)

@@ -1,0 +1,16 @@
+# Chromium's own player froze at a reconnect near a recording's end
+
+**Found by** a tester: 13 of 15 viewers of a clip stood still for good, with no error.
+
+**Cause.** After a discontinuity Chromium goes on from the end of the longer track, so the shorter one has a hole. It seeks over a hole of more than two frames when it gets there.
+But its source shows that it stops looking for holes once it has fetched a finished playlist's last segment, and it fetches 10 s ahead. An encoder that stops nearly always has its sound short of its picture.
+
+**Cure.** When a stream ends, the segmenter fills the sound with silence up to the end of the last picture.
+
+**Test.** `TestAStreamsSoundEndsWithItsPicture`.
+
+**Cost.** Up to half a second of silence in a broadcast's last segment.
+
+**What stays.** A segment's tracks can still end apart before a gap, when the sound outlasts the picture, and when an encoder falls silent with no goodbye, as one that is killed does by SRT.
+The stall then ends the segment, and silence there would make the sound late if the stream goes on. `TestAStalledStreamsSoundEndsWithItsPicture` is marked.
+Nothing in the playlist helps: Chromium passes over trailing gaps at once, and without `EXT-X-ENDLIST` it cannot seek. Recorded bytes are signed, so they cannot be mended afterwards. The clip's MP4, hls.js and our player are not affected.
