@@ -16,7 +16,7 @@ type accountCommands struct {
 	Fund     accountFund     `cmd:"" help:"Add to an account's deposit and reserve. Needs the admin key."`
 	Show     accountShow     `cmd:"" help:"Show an account's balances."`
 	Cap      accountCap      `cmd:"" help:"Set the highest rate that an account pays."`
-	Limit    accountLimit    `cmd:"" help:"Set or lift the limits of the channels that its owner creates from now on. Needs the admin key."`
+	Limit    accountLimit    `cmd:"" help:"Set or lift the limits of the channels that are created from now on. Needs the admin key."`
 	Withdraw accountWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
 	SetOwner accountSetOwner `cmd:"" help:"Give an account another owner, as when its key is lost. Needs the admin key."`
 	List     accountList     `cmd:"" help:"List accounts. Needs the admin key."`

@@ -411,6 +411,8 @@ type Account struct {
 	// What a channel under a new name starts with, unless the admin creates it. The strictest caps and
 	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
 	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Since version 7: what one starts with if the admin creates it. Only UpdateAccount sets these.
+	OwnLimits *Limits `protobuf:"bytes,130,opt,name=own_limits,json=ownLimits,proto3" json:"own_limits,omitempty"`
 	// What it spent before a restore that the restored funds did not cover. It is taken from all that comes in.
 	Debt uint64 `protobuf:"varint,17,opt,name=debt,proto3" json:"debt,omitempty"`
 	// What it withdrew before a restore that its restored funds do not cover yet. Until they do, it can spend nothing.
@@ -584,6 +586,13 @@ func (x *Account) GetEnds() uint32 {
 func (x *Account) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *Account) GetOwnLimits() *Limits {
+	if x != nil {
+		return x.OwnLimits
 	}
 	return nil
 }
@@ -2484,7 +2493,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\x82\b\n" +
+	"holdRounds\"\xb6\b\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2502,7 +2511,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
-	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12\x12\n" +
+	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x122\n" +
+	"\n" +
+	"own_limits\x18\x82\x01 \x01(\v2\x12.tombola.v1.LimitsR\townLimits\x12\x12\n" +
 	"\x04debt\x18\x11 \x01(\x04R\x04debt\x12\x16\n" +
 	"\x06frozen\x18\x1e \x01(\x04R\x06frozen\x12\x16\n" +
 	"\x06repaid\x18< \x01(\x04R\x06repaid\x12\x12\n" +
@@ -2778,26 +2789,27 @@ var file_tombola_v1_records_proto_goTypes = []any{
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	9,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
-	6,  // 1: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
-	24, // 2: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
-	7,  // 3: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	10, // 4: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	9,  // 5: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	25, // 6: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
-	0,  // 7: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	16, // 8: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 9: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	18, // 10: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	2,  // 11: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
-	16, // 12: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
-	23, // 13: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	21, // 14: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	3,  // 15: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 1: tombola.v1.Account.own_limits:type_name -> tombola.v1.Limits
+	6,  // 2: tombola.v1.Account.former_owners:type_name -> tombola.v1.FormerOwner
+	24, // 3: tombola.v1.Account.signing_keys:type_name -> tombola.v1.SigningKey
+	7,  // 4: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	10, // 5: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	9,  // 6: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	25, // 7: tombola.v1.ChannelSettings.recording:type_name -> tombola.v1.RecordingSettings
+	0,  // 8: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	16, // 9: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 10: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	18, // 11: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	2,  // 12: tombola.v1.Book.charge:type_name -> tombola.v1.Book.Charge
+	16, // 13: tombola.v1.Book.pledges:type_name -> tombola.v1.Slice
+	23, // 14: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	21, // 15: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	3,  // 16: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }

@@ -127,6 +127,10 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 			a.Limits = cmp.Or(a.Limits, &pb.Limits{})
 			setLimits(a.Limits, r.Limits, nil)
 		}
+		if r.Limits != nil && s.since(version7) {
+			a.OwnLimits = cmp.Or(a.OwnLimits, &pb.Limits{})
+			setLimits(a.OwnLimits, r.Limits, nil)
+		}
 		s.orderChannels(a)
 		s.countChange(inLogs4)
 		s.feed.touch(a.Account)

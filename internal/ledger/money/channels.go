@@ -55,15 +55,8 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		return nil, err
 	}
 	if s.upgraded {
-		a, before := s.accounts[c.Account], old
-		switch {
-		case old != nil && (s.since(version7) || s.since(version5) && !isStaff(caller)):
-			before = &pb.Channel{Limits: a.stricter(limitsOf(old))}
-		case a.Limits != nil && s.since(version7):
-			before = &pb.Channel{Limits: a.Limits}
-		}
 		var err error
-		if c.Limits, err = a.limit(caller, before, c.Settings, c.Ladder); err != nil {
+		if c.Limits, err = s.accounts[c.Account].limit(caller, s.inheritedBy(caller, c, old), c.Settings, c.Ladder); err != nil {
 			return nil, err
 		}
 		inherit(c)

@@ -74,15 +74,26 @@ func (a *account) tighten(asked *pb.ChannelSettings) {
 	}
 }
 
-// stricter returns the limits of a channel whose name was deleted with these. Neither deleting nor keeping a name may loosen anything.
-func (a *account) stricter(old *pb.Limits) *pb.Limits {
-	if a.Limits == nil {
+// inheritedBy returns the channel whose limits a new one starts with. old is the deleted one of its name, or nil.
+func (s *state) inheritedBy(caller *moneyv1.Caller, c, old *pb.Channel) *pb.Channel {
+	switch a := s.accounts[c.Account]; {
+	case isStaff(caller) && s.since(version7): // Their cap on one channel is not meant for the next that they create.
+		return &pb.Channel{Limits: stricter(limitsOf(old), a.OwnLimits)}
+	case !isStaff(caller) && s.since(version5) && old != nil:
+		return &pb.Channel{Limits: stricter(limitsOf(old), a.Limits)}
+	}
+	return old
+}
+
+// stricter joins the limits of a name and of its account. Neither deleting nor keeping a name may loosen anything.
+func stricter(old, account *pb.Limits) *pb.Limits {
+	if account == nil {
 		return old
 	}
 	lower := func(x, y uint32) uint32 { return min(cmp.Or(x, y), cmp.Or(y, x)) } // 0 is no cap.
 	return &pb.Limits{
-		MaxPixels: lower(old.MaxPixels, a.Limits.MaxPixels), MaxFrameRate: lower(old.MaxFrameRate, a.Limits.MaxFrameRate),
-		MaxKbps: lower(old.MaxKbps, a.Limits.MaxKbps), Priority: min(old.Priority, a.Limits.Priority), LadderSize: old.LadderSize,
+		MaxPixels: lower(old.MaxPixels, account.MaxPixels), MaxFrameRate: lower(old.MaxFrameRate, account.MaxFrameRate),
+		MaxKbps: lower(old.MaxKbps, account.MaxKbps), Priority: min(old.Priority, account.Priority), LadderSize: old.LadderSize,
 	}
 }
 

@@ -82,7 +82,7 @@ func TestANewNameIsNoWayOutOfStaffsLimits(t *testing.T) {
 	}
 	w.must(admin, channel("news", &pb.ChannelSettings{MaxKbps: new(uint32(3000)), Priority: new(int32(-1))}))
 	w.refused(money.Denied, as("acme"), w.settingsUpdate(kbps(0)))
-	require.Equal(t, []any{9000, -1}, created(admin, "staffs", kbps(9000)))
+	require.Equal(t, []any{9000, 0}, created(admin, "staffs", kbps(9000)))
 	w.refused(money.Denied, as("acme"), channel("sport", kbps(3001)))
 	require.Equal(t, []any{3000, -1}, created(as("acme"), "sport", nil))
 

@@ -5,8 +5,11 @@ The same run showed that a customer's list of accounts ignored `after`, so pagin
 
 **Cause.** Staff's request replaced the limits, where it should have changed only those that it named.
 
-**Fix.** From version 7, every new channel starts with its account's limits, and staff's request then changes those that it names.
+**Fix.** From version 7, a channel that staff create starts with the limits that were set on its account, and on a deleted channel of its name. Their request then changes those that it names.
+
+The first fix gave it all of the account's limits. Those include the strictest cap on any one channel, so after `channel create tiny --max-pixels 16x16` every later channel refused its encoder. `TestAnIngestProcessTellsEncodersWhyTheyAreRefusedOrDropped` failed for that reason.
+A platform with all its customers in one account relies on staff's channels being apart. So the account now keeps what was set on it directly in a field of its own, and the manual says which limits reach whom.
 
 **Test.** `TestAChannelThatStaffCreateStartsWithTheLimitsThatTheyLeaveOut` and `TestACustomersListOfAccountsEnds`.
 
-**Cost.** A cap that staff set on one channel becomes the account's, so it now reaches their later channels too. They give 0 to lift it. Channels that exist are as they were.
+**Cost.** One field in an account. Limits that were set before `upgrade finalize` cannot be told from a channel's cap, so staff must set them again.
