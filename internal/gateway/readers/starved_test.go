@@ -1,0 +1,31 @@
+package readers
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+// Once more have come than the gateway takes in their patience, all who leave a first-in, first-out queue have given up.
+func TestAStarvedGatewayServesAViewerWhoWaitsBeforeThoseWhoHaveLeft(t *testing.T) {
+	const symptom = "its CPU went to viewers who had left"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		_, dial, accept := doorOf(t, 100)
+		const left, waits = "GET /hls/quiet/left" + restOfHead, "GET /hls/quiet/waits" + restOfHead
+		for range 50 {
+			require.NoError(t, dial(left).Close())
+		}
+		dial(waits)
+		before := 0
+		for accept() != waits {
+			before++
+		}
+		require.Less(t, before, 5, symptom)
+	})
+}
