@@ -217,3 +217,16 @@ func TestALastSegmentWithoutSoundStaysInItsRecording(t *testing.T) {
 		require.Len(t, w.recordings("a"), 1)
 	})
 }
+
+func TestASegmentThatIsListedJustAfterRecordingIsTurnedOnIsRecorded(t *testing.T) {
+	inWorld(t, 1, func(_ *testing.T, w *world) {
+		w.setRecording("a", true)
+		w.with(func() {
+			w.list("a")
+			w.channel("a").playlist[0].Until -= 200 // Its gateway's reading of the group's clock was that old.
+		})
+		time.Sleep(2 * time.Second)
+		w.with(func() { w.list("a") })
+		w.requireWhole("a")
+	})
+}

@@ -84,10 +84,12 @@ func (c *StoreClaim) told() string {
 	return c.id
 }
 
-// settle takes the ID that a feed names. Only if that is empty may the store be labelled as new.
+// settle takes the ID that a feed names. Only if neither it nor the recorder has one may the store be labelled as new.
 func (c *StoreClaim) settle(ctx context.Context, id string) error {
-	if id == "" {
+	if id == "" && c.told() == "" {
 		return c.identify(ctx, c.Store.Claim)
+	} else if id == "" {
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -30,6 +30,7 @@ func TestARecorderRemembersItsStoreAndLabelsNoOther(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(folder, "v1")))
 	again := start(folder)
 	require.Equal(t, id, again.told())
+	require.NoError(t, again.settle(t.Context(), ""))
 	require.NoError(t, again.settle(t.Context(), id))
 	require.NoDirExists(t, filepath.Join(folder, "v1"))
 

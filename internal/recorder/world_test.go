@@ -26,6 +26,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -295,6 +296,8 @@ func (w *world) RecorderFeed() (*v1.Feed, error) {
 	defer w.mu.Unlock()
 	return &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}, nil
 }
+
+func (w *world) ActiveVersion() uint32 { return version.Newest }
 
 func (w *world) RecordedChannel(name string) *v1.Channel {
 	w.mu.Lock()
