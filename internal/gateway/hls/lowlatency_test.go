@@ -164,7 +164,7 @@ func TestAPartIsServedOnlyOnceItIsCommitted(t *testing.T) {
 		o.show(playlist.View{Parts: parts[:1]})
 		w := o.getAfter(t, playlist.View{Parts: parts[:2]}, "720p/0.1.ts")
 		require.Equal(t, partContent(0, 1, "720p"), w.Body.Bytes())
-		require.Equal(t, "public, max-age=60", w.Header().Get("Cache-Control"))
+		require.Equal(t, "public, max-age=2", w.Header().Get("Cache-Control"))
 		requireRefused(t, 404, o.getAfter(t, playlist.View{Parts: parts[:3]}, "720p/0.2.ts"), "a gap")
 
 		start := time.Now()

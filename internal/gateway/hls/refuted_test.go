@@ -18,7 +18,7 @@ func TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils(t *testing.T) {
 		view.Parts[i].Find("720p").ResultID, whole.PartResultIDs = id, whole.PartResultIDs+string(id[:])
 	}
 	o.show(view)
-	for _, file := range []string{segmentPath(0, "720p")} {
+	for _, file := range []string{"720p/0.2.ts", segmentPath(0, "720p")} {
 		require.Equal(t, "public, max-age=2", o.get(file).Header().Get("Cache-Control"), file)
 	}
 

@@ -11,7 +11,7 @@ var (
 	awaitedPlaylist = viewers.NewKind("blocking_playlist", viewers.PlaylistType, "public, max-age=6")
 	// A browser must not answer Chromium's reload with the copy that it has.
 	chromiumPlaylist = viewers.NewKind("playlist", viewers.PlaylistType, "public, max-age=0, s-maxage=1")
-	partKind         = viewers.NewKind("part", "video/mp2t", "public, max-age=60")
+	partKind         = viewers.NewKind("part", "video/mp2t", viewers.MayBeWithdrawn)
 	segmentOfParts   = viewers.NewKind("segment", "video/mp2t", viewers.MayBeWithdrawn)
 )
 

@@ -26,3 +26,18 @@ Outputs have bytes here, one for each part. The older tests have only hashes, wh
 ## What it does not cover
 
 One gateway, one engine, and no lost links but those that the scheduler ends itself. Its referee is right by construction, so "no honest worker is convicted" tests only who is put before it.
+
+## In the lab, before and after
+
+One run of 180 s each, on four cores of a shared machine. `cheats` was cut to 400 channels and 100 honest workers, with all of its cheats. The later build has other fixes too.
+
+| | `cheats`, before | After | `cheats-in-parts`, before | After |
+|---|---|---|---|---|
+| Keys caught | 43 of 60 | 42 of 60 | 67 of 71 | 72 of 75 |
+| Wrong outputs that met a check | 100 of 340 | 93 of 353 | 69 of 344 | 93 of 364 |
+| Honest workers convicted, promises broken, segments incomplete | 0 | 0 | 0 | 0 |
+| Wait at the 99th percentile | 215 ms | 246 ms | 449 ms | 478 ms |
+| At the 99.9th | 737 ms | 1,150 ms | 819 ms | 831 ms |
+| Stalls in a viewer-hour | | | 6.6 | 7.1 |
+
+The checks that now come before a listing should lengthen the tail. One pair of runs cannot say how much of the 413 ms is theirs.
