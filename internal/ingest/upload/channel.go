@@ -29,6 +29,8 @@ const (
 	ownerKnownFor = 15 * time.Second
 	// claimTimeout outlasts an election.
 	claimTimeout = 2500 * time.Millisecond
+	// A file that is due waits for its sender's late retries until it is retriesWait old.
+	retriesWait = deadlines.Gap / 2
 	// lookEvery is how often a file that waits looks at the time.
 	lookEvery = 50 * time.Millisecond
 )
@@ -58,15 +60,14 @@ type channel struct {
 	program atomic.Uint32
 	// leftovers counts the files that have been kept since their senders were sent away.
 	leftovers atomic.Int64
+	// lastCut is when the broadcast last finished taking a file, on the clock of ingest.Server.Awake. It is nil until then.
+	lastCut atomic.Pointer[time.Time]
 
 	mu      lock
 	history history
 	held    *budget.Hold
 	// uploads is the playlist group's answer when this gateway last became the owner.
 	uploads *playlist.Uploads
-	// troubled is when the playlist group last failed to answer in time, a file was read late, or the channel was taken from another gateway.
-	// A file that goes missing soon after was probably lost by the network, and so is a gap.
-	troubled time.Time
 	// backlogSeen is when a file that had been held up in a gateway was last taken. The next may be held up too.
 	backlogSeen time.Time
 	// twinsSeen is when two files last differed only in their bytes.
@@ -201,7 +202,7 @@ func (c *channel) inTurn(f *file, try func(confirmed bool) error) error {
 		changed := c.queue.changes()
 		switch err := c.tryOnce(f, try); {
 		case errors.Is(err, errNoGroup):
-			if err := c.server.mayWaitForGroup(f.request, f.readAt); err != nil {
+			if err := c.server.mayWaitForGroup(f.request, c.stuckSince(f)); err != nil {
 				return err
 			}
 			time.Sleep(askEvery)
@@ -227,12 +228,7 @@ func (c *channel) tryOnce(f *file, try func(confirmed bool) error) error {
 			return err
 		}
 	}
-	asked := c.server.Awake()
-	err := c.confirm()
-	if errors.Is(err, errNoGroup) || c.server.Awake().Sub(asked) > overtaking {
-		c.troubled = time.Now()
-	}
-	if err != nil {
+	if err := c.confirm(); err != nil {
 		return err
 	}
 	return try(true)
@@ -272,11 +268,16 @@ func (c *channel) confirm() error {
 		return errMoved
 	}
 	c.history.adopt(uploads, time.Now())
-	if uploads.HandedOver {
-		c.troubled = time.Now()
-	}
 	c.uploads, uploads.Records = uploads, nil
 	return nil
+}
+
+// stuckSince returns when a file's wait began, not counting the time in which files before it were cut at their pace.
+func (c *channel) stuckSince(f *file) time.Time {
+	if cut := c.lastCut.Load(); cut != nil && cut.After(f.readAt) {
+		return *cut
+	}
+	return f.readAt
 }
 
 func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Context().Err() == nil }
@@ -297,7 +298,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 	if err := c.awaitRivals(f, v, confirmed); err != nil {
 		return reply{}, err
 	}
-	outOfPatience := c.server.Awake().Sub(f.readAt) > patience
+	outOfPatience := c.server.Awake().Sub(c.stuckSince(f)) > patience
 	orderedOff := f.contended && c.history.endedByOrder()
 	refused := v == ousted || orderedOff || c.waitsInVain(f, v, outOfPatience)
 	if !outOfPatience && c.mustYield(f, v) {
@@ -373,9 +374,11 @@ func (c *channel) contend(f *file, confirmed bool) error {
 // awaitMissing returns nil once the files that may belong before this one have had their time. That ends with a moment
 // in which the playlist group was known to answer, since until then they may be waiting at another gateway.
 func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
-	now := c.server.Awake()
+	now, h := c.server.Awake(), &c.history
+	// Late retries keep the cursor moving, and would keep each punctual file waiting until that is a gap too.
+	overtakesRetries := v == later && time.Since(f.arrival.at) >= retriesWait && h.isSurelyOwn(&f.described, f.arrival.at) && h.isDue(&f.described, time.Now())
 	switch {
-	case (v == later || v == stranger) && !c.history.overdue(time.Now()):
+	case (v == later || v == stranger) && !h.overdue(time.Now()) && !overtakesRetries:
 		f.lastCall = time.Time{}
 		return errNotYet
 	case v == later && time.Since(f.arrival.at) < backlogWait && time.Since(c.backlogSeen) < deadlines.Gap:

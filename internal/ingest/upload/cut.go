@@ -47,11 +47,9 @@ func (c *channel) join(f *file) (reply, error) {
 		return reply{}, err
 	}
 	if f.readLate || c.server.Unread(f.Came) > overtaking {
-		c.troubled, c.backlogSeen = time.Now(), time.Now()
+		c.backlogSeen = time.Now()
 	}
-	if time.Since(c.troubled) < patience {
-		c.broadcast.SkipPositions(c.history.missing(&f.described))
-	}
+	c.broadcast.SkipPositions(c.history.missing(&f.described, f.arrival.at))
 	return c.add(f), nil
 }
 
@@ -98,6 +96,7 @@ func (c *channel) cut(b *ingest.Broadcast, f *file, e *entry, from int) {
 	a, bytes := e.answer, f.bytes
 	a.seal(b.AddUpload(&f.frames, f.described, from, ingest.UploadArrival{At: e.arrived, Doubt: f.arrival.doubt, Unread: c.server.Unread(f.arrival.since)}))
 	c.program.Store(uint32(f.program))
+	c.lastCut.Store(new(c.server.Awake()))
 	go func() {
 		// Each upload is held twice, as bytes and as frames, and so are the renditions of the last few.
 		if <-a.done; !a.failed() {

@@ -205,6 +205,9 @@ func (h *history) precedesRun(f *playlist.UploadFile) bool {
 		return false
 	}
 	oldest, cursor := &run[0].File, &run[len(run)-1].File
+	if resetsClock(f, oldest) && !comesAfter(f, oldest) {
+		return false // Only its number speaks, and that is far lower, as a clock's is at midnight.
+	}
 	return f.Number < oldest.Number && signsOf(oldest, f).has(samePattern|sameHost) && !comesAfter(cursor, f)
 }
 
@@ -226,25 +229,11 @@ func (h *history) overdue(now time.Time) bool {
 
 // outrun reports whether the sender on air has gone on without a file that waits, which shows that to be another's.
 func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, now time.Time) bool {
-	if v == later && h.isClose(f) && h.outsiderOf(f, now) == nil {
+	if v == later && (h.isClose(f) || h.isSurelyOwn(f, arrived)) && h.outsiderOf(f, now) == nil {
 		return false
 	}
 	if cursor := h.cursor(); cursor != nil && cursor.inherited {
 		return false // The group's clock stands still in an outage, so that file may be much older than it seems.
 	}
 	return h.onAir && h.heard.Sub(arrived) > dueSlack
-}
-
-// missing returns about how many files lie between the cursor and a later one.
-func (h *history) missing(f *playlist.UploadFile) int {
-	cursor := &h.cursor().File
-	byClock := int((f.Begin.Sub(cursor.End) + length(f)/2) / max(length(f), near))
-	if f.Number <= cursor.Number {
-		return min(max(byClock, 0), maxLost)
-	}
-	byNumber := int(min(f.Number-cursor.Number-1, maxLost))
-	if resetsClock(cursor, f) {
-		return byNumber
-	}
-	return min(max(byClock, 0), byNumber)
 }

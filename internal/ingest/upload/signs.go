@@ -44,7 +44,7 @@ func signsOf(last, f *playlist.UploadFile) (found signs) {
 	}
 	adjoins := f.Begin.Sub(last.End).Abs() <= tolerance(last)
 	for sign, holds := range map[signs]bool{
-		sameStem:          f.Stem == last.Stem,
+		sameStem:          f.Stem == last.Stem || beginsNextMinute(last, f),
 		samePattern:       f.Pattern == last.Pattern,
 		sameHost:          f.Host == last.Host,
 		nextNumber:        f.Number == last.Number+1 || adjoins && f.Number <= 1 && f.Number < last.Number,
@@ -57,6 +57,29 @@ func signsOf(last, f *playlist.UploadFile) (found signs) {
 	}
 	return found
 }
+
+// beginsNextMinute reports whether two names end in the seconds of a clock, whose minute has changed between them.
+func beginsNextMinute(last, f *playlist.UploadFile) bool {
+	if !sameSeries(last, f) || f.Stem == last.Stem || f.Number >= last.Number || last.Number >= 60 {
+		return false
+	}
+	passed := time.Duration(60+f.Number-last.Number) * time.Second
+	fits := func(media time.Duration) bool { return (passed - media).Abs() <= time.Second+near }
+	if !resetsClock(last, f) {
+		return fits(f.Begin.Sub(last.Begin))
+	}
+	return fits(length(last)) || hasID(f) && f.Number > 1 && passed <= longestWrapSkip
+}
+
+// numberAfter returns a file's number as it would be if the last one's minute had gone on.
+func numberAfter(last, f *playlist.UploadFile) uint64 {
+	if beginsNextMinute(last, f) {
+		return 60 + f.Number
+	}
+	return f.Number
+}
+
+func hasID(f *playlist.UploadFile) bool { return f.Host == 0 }
 
 func length(f *playlist.UploadFile) time.Duration { return max(f.End.Sub(f.Begin), 0) }
 
@@ -82,18 +105,18 @@ func comesAfter(last, f *playlist.UploadFile) bool {
 	if found := signsOf(last, f); !found.has(samePattern|sameHost) && !found.has(samePattern|adjoiningClock) {
 		return false
 	}
-	gap := f.Begin.Sub(last.End)
-	if f.Number <= last.Number {
+	gap, number := f.Begin.Sub(last.End), numberAfter(last, f)
+	if number <= last.Number {
 		return gap >= -tolerance(last) && gap <= longestWrapSkip
 	}
-	missing := time.Duration(min(f.Number-last.Number-1, 1<<20))
+	missing := time.Duration(min(number-last.Number-1, 1<<20))
 	least, most := max(missing-maxLost, 0)*shortestFile-tolerance(last), near+missing*max(longestFile, length(last))
 	return resetsClock(last, f) && missing <= playlist.RememberedUploads || gap.Abs() <= tolerance(last) || least <= gap && gap <= most
 }
 
 // liesBetween reports whether a file fits the hole between two that were listed one after the other.
 func liesBetween(a, f, b *playlist.UploadFile) bool {
-	if !signsOf(a, f).has(samePattern | sameHost) {
+	if !signsOf(a, f).has(samePattern|sameHost) || a.Stem == b.Stem && f.Stem != a.Stem {
 		return false
 	}
 	if a.Number < b.Number {
