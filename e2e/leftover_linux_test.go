@@ -9,7 +9,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestUploadsThatACutOffGatewayRefusedAreListedOrGapsBeforeItIsBack(t *testing.T) {
@@ -28,10 +27,6 @@ func TestUploadsThatACutOffGatewayRefusedAreListedOrGapsBeforeItIsBack(t *testin
 
 func TestAnUploadThatAGatewayWithoutPeersRefusesIsAGapInTime(t *testing.T) {
 	t.Parallel()
-	const symptom = "a refused upload is neither listed nor a gap"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	n := startNetwork(t, cluster.Spec{Gateways: 3})
 	alone, c := n.Gateways[0], n.createChannel("upload")
 	require.NoError(t, uploadClip(bounded(t), alone, c.StreamKey, 0))
@@ -46,5 +41,5 @@ func TestAnUploadThatAGatewayWithoutPeersRefusesIsAGapInTime(t *testing.T) {
 
 	entries, err := n.viewer("upload").read(alone, "240p")
 	require.NoError(t, err)
-	require.Len(t, entries, 3, symptom)
+	require.Len(t, entries, 3, "a refused upload is neither listed nor a gap")
 }

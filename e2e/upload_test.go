@@ -46,12 +46,12 @@ func TestAnUploadThatIsRetriedAtAnotherGatewayIsListedOnce(t *testing.T) {
 		{0, 0, http.StatusOK, 1},
 		{0, 1, http.StatusOK, 2},
 		{1, 1, http.StatusOK, 2},
-		{0, 3, http.StatusOK, 3}, // The retry fenced nothing.
-		{1, 2, http.StatusGone, 3},
-		{1, 4, http.StatusOK, 4},
-		{2, 3, http.StatusOK, 4},
-		{2, 4, http.StatusOK, 4},
-		{2, 5, http.StatusOK, 5},
+		{0, 3, http.StatusOK, 4}, // The retry fenced nothing. The missing file is a gap.
+		{1, 2, http.StatusGone, 4},
+		{1, 4, http.StatusOK, 5},
+		{2, 3, http.StatusOK, 5},
+		{2, 4, http.StatusOK, 5},
+		{2, 5, http.StatusOK, 6},
 	} {
 		g := n.Gateways[step.gateway]
 		piece, _ := filler.Source(1, uint64(step.upload), 20<<10, 2000)
@@ -61,6 +61,9 @@ func TestAnUploadThatIsRetriedAtAnotherGatewayIsListedOnce(t *testing.T) {
 		entries, err := n.viewer("news").read(g, "720p")
 		require.NoError(t, err)
 		require.Len(t, entries, step.listed, "%+v", step)
+		for position, e := range entries {
+			require.Equal(t, position == 2, e.gap, "%+v", step)
+		}
 		require.Equal(t, step.status, response.StatusCode, "%+v", step)
 	}
 }

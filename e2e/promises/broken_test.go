@@ -55,7 +55,8 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/deadlines/deadlines.go", Old: "Gap = 3 * SegmentLength", New: "Gap = 9 * time.Second"},
 		{File: "internal/gateway/scheduler/payroll.go", Old: "p.payer.Void(pay, 0, cause)", New: "_ = pay"},
 		// Or the lab's own publishers would declare the gaps on time.
-		{File: "internal/gateway/pipeline/process.go", Old: "if in.Overdue > 0 {", New: "if false {"},
+		{File: "internal/gateway/pipeline/note.go", Old: "if in.Overdue > 0 &&", New: "if false &&"},
+		{File: "internal/gateway/notes/table.go", Old: "err == nil && n.overdue > 0 {", New: "false {"},
 	},
 }, {
 	"P3 any second result passes for a match", "cheats",

@@ -149,8 +149,8 @@ func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
 }
 
 func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
-	// Asking each time lets a rotated key end the broadcast.
-	if _, err := b.server.Pipeline.Authorize(ctx, b.request); err != nil {
+	// Asking each time lets a rotated key end the broadcast. A gateway that sends its senders away must still hear of the position.
+	if _, err := b.server.Pipeline.Authorize(ctx, b.request); err != nil && !errors.Is(err, ErrSentAway) {
 		return Result{}, err
 	}
 	return b.server.Pipeline.Submit(ctx, Segment{

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -32,7 +33,7 @@ type group struct {
 
 func newGroup(p *pipeline) *group {
 	g := &group{pipeline: p, machine: playlist.NewMachine(), born: time.Now().Add(-time.Hour)}
-	g.machine.Apply(&pb.Batch{Begins: true})
+	g.machine.Apply(&pb.Batch{Version: version.Newest, Begins: true})
 	return g
 }
 

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 )
 
 // This file has uploads that a gateway holds, since it cannot get them to their channel's owner.
@@ -58,9 +60,10 @@ func TestARetryThatOvertakesItsFirstTryHasThatOnesDeadline(t *testing.T) {
 	}
 }
 
-// loseAPosition has gateway 0 list file 0, and then take two more while it is cut off. It reports only the newest, so position 1 has no file.
+// loseAPosition has gateway 0 list file 0, and then take two more while it is cut off. Only the newest is reported, so position 1 has no file.
 func (n *simNetwork) loseAPosition(background *sync.WaitGroup) {
 	n.callPatience = time.Millisecond
+	n.losesNote = func(note *notes.Note) bool { return note.Header.Position == 1 }
 	n.expectStatus(http.StatusOK, 0, 0)
 	time.Sleep(2 * time.Second)
 	background.Go(func() { n.inflict(outage, 0, 2300*time.Millisecond) })

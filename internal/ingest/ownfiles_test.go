@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -128,4 +129,44 @@ func TestEachFileThatIsLostOnItsWayIsAGap(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFilmsLastFilesAreGapsIfOnlyItsClosingPlaylistComes(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.send(0, 2)
+		u.okAs("index.m3u8", []byte("#EXTM3U\n4.ts\n#EXT-X-ENDLIST\n"))
+		assert.Equal(u.t, []proof.Position{5}, u.ends)
+	})
+}
+
+func TestAFileThatWasPassedOverIsNotListedOnceItsNumberComesRoundAgain(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		const wrap, late = 5, 3
+		for i := range wrap + late {
+			if time.Sleep(2 * time.Second); i != late {
+				u.ok(i%wrap, piece(i, 2000))
+			}
+		}
+		u.refused(late, http.StatusGone)
+	})
+}
+
+func TestAPunctualFileThatAPausedGatewayHeldIsToldThatItIsAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		n.expectStatus(http.StatusOK, 0, 0)
+		var background sync.WaitGroup
+		background.Go(func() { n.inflict(pause, 1, 7*time.Second) })
+		time.Sleep(2 * time.Second)
+		g, w := n.gateway(1), httptest.NewRecorder()
+		background.Go(func() {
+			g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+key+"/1.ts", bytes.NewReader(piece(1, 2000))))
+		})
+		time.Sleep(2 * time.Second)
+		n.expectStatus(http.StatusOK, 0, 2)
+		background.Wait()
+		assert.Equal(t, "LgL", n.listings())
+		assert.Contains(t, w.Body.String(), "became a gap: the upload came in time")
+	})
 }

@@ -221,6 +221,8 @@ type Gateway interface {
 	InTouch(channel string) bool
 	// AwaitListed returns a channel's playlist once it has the position, or has ended. A decided segment is listed only once all before it are decided too.
 	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
+	// FetchOutputs returns the renditions that viewers can get of a listed position. There are none once it has left the playlist.
+	FetchOutputs(ctx context.Context, channel string, position proof.Position) ([]Output, error)
 	// ClaimUploads says who owns a channel's uploads, and what became of the last ones.
 	ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error)
 }

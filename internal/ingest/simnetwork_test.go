@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,16 +18,17 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is a network of three gateways on a simulated clock. Each runs the real upload server, broadcast and segmenter, and
+// This file is a network of three gateways on a simulated clock. Each runs the real upload and push servers, broadcast, segmenter and notes, and
 // they share a real playlist machine. The links, the workers and the pipeline between those are modelled.
 
 const (
@@ -45,6 +45,7 @@ const (
 	kill          faultKind = "is killed"
 	cutFromLedger faultKind = "is cut off from the ledger"
 	drain         faultKind = "is drained"
+	cutFromPeers  faultKind = "is cut off from the other gateways"
 )
 
 type fault struct {
@@ -68,6 +69,8 @@ type firstPosition struct {
 type simNetwork struct {
 	// hasHeirs says that gateways know which others have room.
 	hasHeirs bool
+	// losesNote says which notes no other gateway passes on.
+	losesNote func(*notes.Note) bool
 
 	t    *testing.T
 	born time.Time
@@ -81,6 +84,7 @@ type simNetwork struct {
 	mu       sync.Mutex
 	delays   *rand.Rand
 	events   []string
+	late     []string
 	faults   []*fault
 	gateways [simGateways]*simGateway
 	started  []*simGateway
@@ -101,6 +105,7 @@ func newSimNetwork(t *testing.T, seed uint64) *simNetwork {
 	n := &simNetwork{
 		t: t, born: time.Now().Add(-time.Hour), delays: rand.New(rand.NewPCG(seed, 2)), machine: playlist.NewMachine(), view: new(playlist.View),
 		offers: map[proof.Hash]*simPosition{}, firstPositions: map[int64]firstPosition{}, callPatience: 2500 * time.Millisecond,
+		losesNote: func(*notes.Note) bool { return false },
 	}
 	n.life, n.end = context.WithCancel(context.Background())
 	for i := range n.gateways {
@@ -166,7 +171,7 @@ func (n *simNetwork) beginEpoch() {
 	assert.NoError(n.t, n.machine.Freeze()(&snapshot))
 	assert.NoError(n.t, n.machine.Restore(snapshot.Bytes()))
 	n.epoch, n.epochBegan = n.epoch+1, time.Now()
-	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Begins: true}
+	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Begins: true, UnixMs: uint64(time.Now().UnixMilli())}
 	for _, g := range n.started {
 		batch.Readings = append(batch.Readings, &pb.Reading{Clock: g.clock, Ms: n.ms(time.Now())})
 	}
@@ -177,7 +182,7 @@ func (n *simNetwork) beginEpoch() {
 
 // apply runs a command, or only the clock, and follows the playlist. It needs the lock.
 func (n *simNetwork) apply(cmd *pb.Command) (result playlist.Result) {
-	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Elapsed: uint64(time.Since(n.epochBegan).Milliseconds())}
+	batch := &pb.Batch{Version: version.Newest, Epoch: n.epoch, Elapsed: uint64(time.Since(n.epochBegan).Milliseconds()), UnixMs: uint64(time.Now().UnixMilli())}
 	if cmd != nil {
 		cmd.Channel, cmd.AgeMs = ingest.ChannelOf(key), uint32(max(n.ms(time.Now())-cmd.ClockMs, 0))
 		if decide := cmd.GetDecide(); decide != nil {
@@ -190,7 +195,11 @@ func (n *simNetwork) apply(cmd *pb.Command) (result playlist.Result) {
 		var err error
 		result, err = playlist.DecodeResult(outcome.Results[0].Encode())
 		assert.NoError(n.t, err)
-		assert.Zero(n.t, outcome.Results[0].Behind, "an upload waits for no other gateway")
+		if holder := outcome.Results[0].Behind; holder != 0 {
+			assert.Nil(n.t, playlist.SegmentOf(cmd).Part, "an upload waits for no other gateway")
+			cmd.Displaces = holder
+			result = n.apply(cmd)
+		}
 	}
 	if result.Entry != nil && !result.Entry.Gap() && n.offers[result.Entry.Proof].decided.IsZero() {
 		n.offers[result.Entry.Proof].decided = time.Now()
@@ -273,7 +282,7 @@ func (n *simNetwork) inflict(kind faultKind, index int, lasting time.Duration) {
 		}
 	case pause:
 		g.slept, g.lastSleep, g.fault = g.slept+lasting, f, nil
-	case cutFromLedger:
+	case cutFromLedger, cutFromPeers:
 		g.fault = nil
 	case drain:
 		n.faults = append(n.faults, &fault{kill, index, exited, time.Now()})
@@ -291,20 +300,6 @@ func (n *simNetwork) wasCalm(from, until time.Time) bool {
 	return !slices.ContainsFunc(n.faults, func(f *fault) bool { return f.overlaps(from, until) })
 }
 
-// failedToHold reports whether a gateway had one of these faults before it could have given a file that came in this time a position.
-// An outage of the ledger puts that off.
-func (n *simNetwork) failedToHold(gateway int, from, until time.Time, kinds ...faultKind) bool {
-	until = until.Add(2 * forwardSilence)
-	for _, f := range n.faults {
-		if f.overlaps(from, until) && f.until.Add(2*forwardSilence).After(until) {
-			until = f.until.Add(2 * forwardSilence)
-		}
-	}
-	return slices.ContainsFunc(n.faults, func(f *fault) bool {
-		return f.gateway == gateway && slices.Contains(kinds, f.kind) && f.overlaps(from, until)
-	})
-}
-
 // A simGateway is one start of a gateway. It is its server's pipeline, playlist groups and peers.
 type simGateway struct {
 	ingesttest.Lenient
@@ -313,14 +308,15 @@ type simGateway struct {
 	clock   uint64
 	intake  *ingest.Server
 	uploads *upload.Server
-	alive   context.Context
-	die     context.CancelFunc
+	notes   *notes.Table
+	// pushes takes signed segments, and delegated those of ingest processes.
+	pushes, delegated http.Handler
+	alive             context.Context
+	die               context.CancelFunc
 
 	// The network's lock guards the rest.
 	fault, lastSleep *fault
 	slept            time.Duration
-	// noted counts the segments that it has begun to report.
-	noted int
 }
 
 func (n *simNetwork) startGateway(index int) {
@@ -328,7 +324,9 @@ func (n *simNetwork) startGateway(index int) {
 	g.alive, g.die = context.WithCancel(n.life)
 	g.intake = ingest.NewServer(g)
 	g.intake.Slept = g.sleptFor
-	g.uploads = upload.New(g.intake, g, g.name, g)
+	g.uploads, g.notes = upload.New(g.intake, g, g.name, g), notes.NewTable(simGroups{g})
+	g.pushes, g.delegated = httppush.New(g.intake, g), httppush.NewDelegated(g.intake, g, g)
+	n.background.Go(g.relayNotes)
 	n.gateways[index], n.started = g, append(n.started, g)
 }
 
@@ -392,7 +390,7 @@ func (g *simGateway) Heir(context.Context, string) (name, url string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, other := range g.gateways {
-		if other.fault == nil && g.hasHeirs {
+		if other.fault == nil && g.hasHeirs && (g.fault == nil || g.fault.kind != cutFromPeers) {
 			return other.name, "http://" + other.name
 		}
 	}
@@ -405,6 +403,11 @@ func (g *simGateway) Forward(name string, r *http.Request) (*http.Response, erro
 		return nil, io.ErrClosedPipe
 	}
 	to, w, answered := g.gateway(int(name[1]-'0')), httptest.NewRecorder(), make(chan bool, 1)
+	if g.isAlone() || to.isAlone() {
+		_, _ = io.Copy(io.Discard, r.Body)
+		time.Sleep(forwardSilence)
+		return nil, io.ErrNoProgress
+	}
 	g.background.Go(func() {
 		// As a socket does, this takes the body though the other gateway is paused. That may read it long after it was given up.
 		r.Body = io.NopCloser(gatedReader{r.Body, g})
@@ -429,6 +432,11 @@ func (g *simGateway) Forward(name string, r *http.Request) (*http.Response, erro
 			}
 		}
 	}
+}
+
+func (g *simGateway) isAlone() bool {
+	_, left := g.suffering(cutFromPeers)
+	return left > 0
 }
 
 func (g *simGateway) reachesLedger() bool {
@@ -474,7 +482,8 @@ func (g *simGateway) ClaimUploads(_ context.Context, _ string, claim playlist.Up
 }
 
 func (g *simGateway) sentAway() error {
-	if since, _ := g.suffering(cutFromLedger); since >= sentAwayAfter || g.alive.Err() != nil {
+	alone, _ := g.suffering(cutFromPeers)
+	if since, _ := g.suffering(cutFromLedger); max(since, alone) >= sentAwayAfter || g.alive.Err() != nil {
 		return fmt.Errorf("%w; %w", ingest.ErrUnavailable, ingest.ErrSentAway)
 	}
 	return nil
@@ -506,98 +515,4 @@ func (g *simGateway) AwaitListed(ctx context.Context, _ string, position proof.P
 		}
 	}
 	return nil, ingest.ErrUnavailable
-}
-
-func (g *simGateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	entry, err := g.process(ctx, &s)
-	if err != nil {
-		g.log("%s: position %d: %.60v", g.name, s.Header.Position, err)
-	}
-	if errors.Is(err, ingest.ErrUnavailable) {
-		g.keepNoting(&s)
-		if away := g.sentAway(); away != nil {
-			err = away
-		}
-	}
-	if err != nil {
-		return ingest.Result{}, err
-	}
-	return ingest.Result{Gap: entry.Gap(), Cause: "the simulation"}, nil
-}
-
-// about returns a segment as a Lease or a Note has it, and when it began.
-func (g *simGateway) about(s *ingest.Segment) (*pb.Segment, time.Time) {
-	h, now := &s.Header, s.Stream.Snapshot()
-	nominal, digest := time.Duration(h.NominalMs)*time.Millisecond, proof.Sum(fmt.Append(nil, g.clock, *h))
-	began := time.Now().Add(-time.Duration(now.Ms) * time.Millisecond)
-	if now.Trailer != nil {
-		began = now.Trailer.Ingested.Add(-nominal)
-	}
-	return &pb.Segment{Broadcast: h.Broadcast, Position: uint64(h.Position), Digest: digest[:], DurationMs: h.NominalMs, Part: s.UploadPart().Proto()}, began
-}
-
-func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.Entry, error) {
-	if s.Stream.Snapshot().Trailer == nil {
-		seg, began := g.about(s)
-		if _, err := g.call(&pb.Command{Op: &pb.Command_Lease{Lease: &pb.Lease{Segment: seg}}}, began, nil); err != nil {
-			return nil, err
-		}
-		s.Opened()
-	}
-	whole, err := s.Await(ctx)
-	if err != nil {
-		return nil, err
-	}
-	offer, digest := &simPosition{frames: framesOf(g.t, whole)}, proof.Sum(fmt.Append(nil, g.clock, s.Header, "whole"))
-	seg := &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest[:], DurationMs: whole.Source.DurationMs, Part: s.UploadPart().Proto()}
-	opened, err := g.call(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: seg}}}, whole.Ingested, func(playlist.Result) {
-		g.logLocked("%s opens %d for %v, %s old", g.name, seg.Position, offer.frames, time.Since(whole.Ingested).Round(time.Millisecond))
-		if _, had := g.firstPositions[offer.frames[0]]; !had {
-			g.firstPositions[offer.frames[0]] = firstPosition{s.Header.Position, whole.Ingested}
-		}
-		g.offers[digest] = offer
-	})
-	if err != nil || opened.Entry != nil {
-		return opened.Entry, err
-	}
-	s.Opened()
-	if s.Overdue > 0 {
-		skip := &pb.Command{Op: &pb.Command_Skip{Skip: &pb.Skip{Broadcast: seg.Broadcast, Next: uint64(s.Overdue)}}}
-		g.background.Go(func() { _, _ = g.call(skip, time.Now(), nil) })
-	}
-	time.Sleep(g.leastWork + g.delay(300*time.Millisecond))
-	listing := &pb.Listing{Proof: digest[:], Renditions: []*pb.Rendition{{Name: proof.DefaultLadder()[0].Name}}}
-	decided, err := g.call(&pb.Command{Op: &pb.Command_Decide{Decide: &pb.Decide{Segment: seg, Listing: listing, Checked: true}}}, whole.Ingested, nil)
-	return decided.Entry, err
-}
-
-// framesOf numbers the frames that a segment shows, by their timestamps.
-func framesOf(t *testing.T, whole ingest.Whole) (frames []int64) {
-	info, err := mpegts.Scan(whole.Data)
-	assert.NoError(t, err)
-	for _, unit := range info.Video.Units[len(info.Video.Units)-int(whole.Source.Frames):] {
-		frames = append(frames, (unit.PTS.Sub(0)*simFPS+45_000)/90_000)
-	}
-	return frames
-}
-
-// keepNoting reports the gateway's newest segment that it could not take, through another gateway if need be.
-func (g *simGateway) keepNoting(s *ingest.Segment) {
-	seg, began := g.about(s)
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if int(seg.Position) < g.noted {
-		return
-	}
-	g.noted = int(seg.Position)
-	g.background.Go(func() {
-		for done := false; !done && g.sleep(200*time.Millisecond) && g.run(); {
-			g.mu.Lock()
-			if done = g.noted != int(seg.Position) || g.down == 0; g.noted == int(seg.Position) && g.down == 0 {
-				refusal := g.apply(&pb.Command{Clock: g.clock, ClockMs: g.ms(began), Op: &pb.Command_Note{Note: &pb.Note{Segment: seg}}}).Refusal
-				g.logLocked("%s notes %d: refusal %d", g.name, seg.Position, refusal)
-			}
-			g.mu.Unlock()
-		}
-	})
 }

@@ -55,12 +55,9 @@ type simFile struct {
 	*simEncoder
 	index int
 	data  []byte
-	// made is when its last byte was, and gateway where that was first sent.
+	// made is when its last byte was.
 	made    time.Time
-	gateway int
 	answers []simAnswer
-	// sentTo has the gateway of each try.
-	sentTo []int
 }
 
 type simAnswer struct {
@@ -87,6 +84,8 @@ type simulation struct {
 	dice
 	requests sync.WaitGroup
 	files    []*simFile
+	// faultKinds are drawn from, each as often as it is named.
+	faultKinds []faultKind
 }
 
 func (s *simulation) newEncoder(film int) *simEncoder {
@@ -129,7 +128,7 @@ func (s *simulation) deliver(f *simFile, own dice) {
 	}
 	for try := range f.tries {
 		f.mu.Lock()
-		gateway := f.simEncoder.gateway
+		gateway := f.gateway
 		f.mu.Unlock()
 		if f.roams {
 			gateway = own.IntN(simGateways)
@@ -139,12 +138,9 @@ func (s *simulation) deliver(f *simFile, own dice) {
 			patience = time.Duration(own.IntN(400)) * time.Millisecond
 		}
 		body := io.Reader(bytes.NewReader(f.data))
-		if try == 0 {
-			if f.gateway = gateway; f.streams {
-				body, patience = &pacedReader{f.data, len(f.data)/10 + 1, f.length / 10, time.Now()}, patience+f.length
-			}
+		if try == 0 && f.streams {
+			body, patience = &pacedReader{f.data, len(f.data)/10 + 1, f.length / 10, time.Now()}, patience+f.length
 		}
-		f.sentTo = append(f.sentTo, gateway)
 		answered := make(chan int, 1)
 		s.requests.Go(func() { answered <- s.put(f, gateway, body) })
 		select {
@@ -155,8 +151,8 @@ func (s *simulation) deliver(f *simFile, own dice) {
 		case <-time.After(patience):
 		}
 		f.mu.Lock()
-		if f.simEncoder.gateway == gateway && !own.oneIn(4) {
-			f.simEncoder.gateway = (gateway + 1) % simGateways
+		if f.gateway == gateway && !own.oneIn(4) {
+			f.gateway = (gateway + 1) % simGateways
 		}
 		f.mu.Unlock()
 		time.Sleep(time.Duration(own.IntN(200)) * time.Millisecond)
@@ -167,6 +163,7 @@ func (s *simulation) deliver(f *simFile, own dice) {
 func (s *simulation) put(f *simFile, gateway int, body io.Reader) int {
 	g, w := s.gateway(gateway), httptest.NewRecorder()
 	s.log("%s goes to g%d", f, gateway)
+	s.expectFile(g, f)
 	if !g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, f.path(f.index), body)) {
 		return 0
 	}
@@ -205,7 +202,7 @@ func (s *simulation) misbehave(ctx context.Context, own dice) {
 		case <-time.After(time.Duration(500+own.IntN(14_000)) * time.Millisecond):
 		}
 		lasting := among[time.Duration](own, 300, 900, 1500, 3000, 5000, 9000) * time.Millisecond
-		kind, gateway := among(own, outage, outage, pause, pause, kill, cutFromLedger, drain), own.IntN(simGateways)
+		kind, gateway := among(own, s.faultKinds...), own.IntN(simGateways)
 		if own.oneIn(2) {
 			gateway = s.owner(gateway)
 		}
@@ -213,19 +210,23 @@ func (s *simulation) misbehave(ctx context.Context, own dice) {
 	}
 }
 
-func (s *simulation) play() {
+func (s *simulation) play(send func(*simulation)) {
 	ctx, stop := context.WithCancel(context.Background())
 	own := dice{rand.New(rand.NewPCG(s.Uint64(), 0))}
 	s.requests.Go(func() { s.misbehave(ctx, own) })
+	send(s)
+	stop()
+	s.requests.Wait()
+	time.Sleep(2 * deadlines.Gap)
+	s.close()
+}
+
+func (s *simulation) sendFilms() {
 	s.send(s.newEncoder(0))
 	if s.oneIn(2) { // The encoder is started again, once its last files are too old to be retried.
 		time.Sleep(time.Duration(25+s.IntN(50)) * time.Second)
 		s.send(s.newEncoder(1))
 	}
-	stop()
-	s.requests.Wait()
-	time.Sleep(2 * deadlines.Gap)
-	s.close()
 }
 
 // check returns each promise that was broken.
@@ -245,7 +246,7 @@ func (s *simulation) check() (broken []string) {
 		s.checkPositions(f, fail)
 	}
 	s.checkLosses(fail)
-	return broken
+	return append(broken, s.late...)
 }
 
 // firstFrame numbers a file's among those of all films.
@@ -301,8 +302,7 @@ func (s *simulation) checkPositions(f *simFile, fail func(string, ...any)) {
 	}
 }
 
-// checkLosses wants a gap for each file that is missing between two that are listed, unless its first gateway died or slept while it had the file,
-// or was cut off and the sender went on at another.
+// checkLosses wants a gap for each file that is missing between two that are listed.
 func (s *simulation) checkLosses(fail func(string, ...any)) {
 	var missing []*simFile
 	before := -1
@@ -311,14 +311,8 @@ func (s *simulation) checkLosses(fail func(string, ...any)) {
 		if f.index == 0 {
 			before, missing = -1, nil // A broadcast has no positions until it has begun.
 		}
-		missing = slices.DeleteFunc(missing, func(m *simFile) bool {
-			moved := slices.ContainsFunc(f.sentTo, func(gateway int) bool { return gateway != m.gateway })
-			return moved && s.failedToHold(m.gateway, m.made.Add(-m.length), m.made, cutFromLedger)
-		})
 		if at < 0 {
-			if !s.failedToHold(f.gateway, f.made.Add(-f.length), f.made, kill, pause) {
-				missing = append(missing, f)
-			}
+			missing = append(missing, f)
 			continue
 		}
 		if before >= 0 && at > before {
@@ -332,13 +326,21 @@ func (s *simulation) checkLosses(fail func(string, ...any)) {
 }
 
 func TestUploadsThroughFaultsAreListedOnceInOrderAndAnsweredTruly(t *testing.T) {
+	playSeeds(t, (*simulation).sendFilms, outage, outage, pause, pause, kill, cutFromLedger, drain)
+}
+
+func TestUploadsAreListedOrGapsInTimeThoughGatewaysLoseEachOther(t *testing.T) {
+	playSeeds(t, (*simulation).sendFilms, cutFromPeers, cutFromPeers, cutFromPeers, outage, pause, kill)
+}
+
+func playSeeds(t *testing.T, send func(*simulation), kinds ...faultKind) {
 	for seed := *firstUploadSeed; seed < *firstUploadSeed+*uploadSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				s := &simulation{simNetwork: newSimNetwork(t, seed), dice: dice{rand.New(rand.NewPCG(seed, 1))}}
+				s := &simulation{simNetwork: newSimNetwork(t, seed), dice: dice{rand.New(rand.NewPCG(seed, 1))}, faultKinds: kinds}
 				s.hasHeirs = true
-				s.play()
+				s.play(send)
 				if broken := s.check(); !assert.Empty(t, broken) {
 					for _, f := range s.files {
 						if f.index == 0 {

@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"mime"
@@ -250,7 +251,7 @@ func TestABadPushIsRefused(t *testing.T) {
 		assert.Empty(u.t, u.listed())
 
 		start := func() int {
-			return u.request(http.MethodPost, push.PathStart, strings.NewReader(`{"nonce":"AAAAAAAAAAAAAAAAAAAAAA=="}`), "Authorization", "Bearer "+key).Code
+			return u.request(http.MethodPost, push.PathStart, strings.NewReader(`{"nonce":"`+rand.Text()[:21]+`A=="}`), "Authorization", "Bearer "+key).Code
 		}
 		for range 20 {
 			require.Equal(u.t, http.StatusOK, start())

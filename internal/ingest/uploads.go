@@ -173,21 +173,8 @@ func (b *Broadcast) SkipPositions(count int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.current.Next += proof.Position(count); count > 0 {
-		b.markOverdue(b.current.Next - 1)
+		b.unanswered.Sent(&proof.Source{Broadcast: b.current.Number, Position: b.current.Next - 1}, time.Now().Add(-deadlines.Gap))
 	}
-}
-
-// GiveUpBefore makes gaps of the undecided positions before this one, as soon as it or a later one is opened.
-func (b *Broadcast) GiveUpBefore(position proof.Position) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if position > 0 {
-		b.markOverdue(position - 1)
-	}
-}
-
-func (b *Broadcast) markOverdue(position proof.Position) {
-	b.unanswered.Sent(&proof.Source{Broadcast: b.current.Number, Position: position}, time.Now().Add(-deadlines.Gap))
 }
 
 // AwaitPositions returns once the playlist group has opened or refused the newest segment that has ended.

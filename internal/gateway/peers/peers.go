@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/gateway/ration"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -65,6 +66,9 @@ type Config struct {
 // A Watch may be used by any goroutine.
 type Watch struct {
 	Config
+	// Notes go to their playlist groups directly, or through a gateway that reaches those.
+	Notes *notes.Table
+
 	startedAt time.Time
 	survey    *survey
 	draining  atomic.Bool
@@ -80,13 +84,11 @@ type Watch struct {
 	settled []atomic.Pointer[chan struct{}]
 	// passingOn says that publishers should take their segments to a gateway that has workers.
 	passingOn atomic.Bool
-	// positions has an *unreported for each channel that has one.
-	positions sync.Map
 }
 
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
-	w := &Watch{Config: config, startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
+	w := &Watch{Config: config, Notes: notes.NewTable(config.Playlists), startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.standings.Store(new(make(standings, len(w.backlogs))))
 	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))
 	for group := range w.settled {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -17,61 +18,28 @@ import (
 // This file reports positions through another gateway while this one cannot reach their playlist group. An encoder that is
 // sent away starts a new broadcast after the last position that the group knows, and no gap can be put before that later.
 
-// A Position is that of a segment which an encoder has sent. End is only expected until it is Whole.
-type Position struct {
-	Header proof.Header
-	Upload *playlist.UploadPart
-	End    time.Time
-	Whole  bool
-}
-
-type unreported struct {
-	Position
-	relayed atomic.Bool
-}
-
-// Track takes a channel's newest position, whose gap would make those before it. Call forget once it is decided, or may be used again.
-func (w *Watch) Track(p Position) (forget func()) {
-	entry := &unreported{Position: p}
-	if old, ok := w.positions.Load(p.Header.Channel); ok {
-		switch was := old.(*unreported); {
-		case was.Header.Broadcast == p.Header.Broadcast && was.Header.Position > p.Header.Position:
-			return func() {}
-		case was.Header == p.Header && was.Whole == p.Whole:
-			entry = was
-		}
-	}
-	w.positions.Store(p.Header.Channel, entry)
-	return func() { w.positions.CompareAndDelete(p.Header.Channel, entry) }
-}
-
-// relay gives a gateway the positions of the groups that it reaches and this one does not.
+// relay gives a gateway the notes for the groups that it reaches and this one does not.
 func (w *Watch) relay(ctx context.Context, client *vitals.Client, address string, own, peer *vitals.Readiness) {
-	var entries []*unreported
-	var notes []vitals.Note
-	w.positions.Range(func(channel, value any) bool {
-		entry := value.(*unreported)
-		switch group, age := w.Playlists.Group(entry.Header.Channel), time.Since(entry.End); {
-		case age > playlist.Silence:
-			w.positions.CompareAndDelete(channel, entry)
-		case !own.Reaches(group) && peer.Reaches(group) && !entry.relayed.Load():
-			entries = append(entries, entry)
-			notes = append(notes, vitals.Note{Header: canon.Marshal(&entry.Header), Upload: entry.Upload, AgeMs: age.Milliseconds()})
-		}
-		return len(notes) < vitals.MaxNotes
+	untold := w.Notes.Untold(vitals.MaxNotes, func(n *notes.Note) bool {
+		group := w.Playlists.Group(n.Header.Channel)
+		return !own.Reaches(group) && peer.Reaches(group) && time.Since(n.End) < playlist.Silence
 	})
-	if len(notes) > 0 && client.PassNotes(ctx, address, notes) {
-		for _, entry := range entries {
-			entry.relayed.Store(true)
+	passed := make([]vitals.Note, len(untold))
+	for i, n := range untold {
+		passed[i] = vitals.Note{Header: canon.Marshal(&n.Header), Upload: n.Upload, AgeMs: time.Since(n.End).Milliseconds()}
+	}
+	if len(passed) > 0 && client.PassNotes(ctx, address, passed) {
+		for _, n := range untold {
+			w.Notes.Told(n)
 		}
 	}
 }
 
 // PassNotes tells the playlist groups of another gateway's positions, and reports whether they have all answered.
-func (w *Watch) PassNotes(ctx context.Context, notes []vitals.Note) bool {
+func (w *Watch) PassNotes(ctx context.Context, passed []vitals.Note) bool {
 	var passing sync.WaitGroup
 	var failed atomic.Bool
-	for _, note := range notes {
+	for _, note := range passed {
 		var header proof.Header
 		if canon.Unmarshal(note.Header, &header) != nil {
 			continue

@@ -115,7 +115,11 @@ func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry
 		if view, err = p.Playlists.Read(ctx, h.Channel, nil); err != nil {
 			return nil, nil, passing(err)
 		}
-		known = &broadcastLadder{broadcast: h.Broadcast, ladder: view.Ladder}
+		// It may begin, with another ladder, before the segment asks for its position. One that a restore has forgotten never does.
+		if h.Broadcast > view.Broadcast && h.Broadcast >= p.Playlists.LeastBroadcast {
+			return nil, nil, playlist.ErrFenced
+		}
+		known = &broadcastLadder{broadcast: view.Broadcast, ladder: view.Ladder}
 		stored.Store(known)
 	}
 	return c.With(known.ladder), view, nil

@@ -2,42 +2,22 @@ package pipeline
 
 import (
 	"context"
-	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/proof"
 )
 
-type notedSegment struct {
-	broadcast uint64
-	position  proof.Position
-	whole     bool
-	end       time.Time
-}
-
-// repeats reports whether a note adds nothing to the last, if there is one. The dates of a segment's resends differ a little.
-func (n *notedSegment) repeats(last *notedSegment) bool {
-	const sameDate = 50 * time.Millisecond
-	return last != nil && n.broadcast == last.broadcast && n.position == last.position && n.whole == last.whole && last.end.Sub(n.end) < sameDate
-}
-
-// track has an encoder's position reported through another gateway, should this one be cut off. A publisher takes its own there.
-func (p *Pipeline) track(in *ingest.Segment) (forget func()) {
-	if !in.Pinned {
-		return func() {}
-	}
-	now := in.Stream.Snapshot()
-	return p.Peers.Track(peers.Position{Header: in.Header, Upload: in.UploadPart(), End: expectedEnd(in, now), Whole: now.Trailer != nil})
-}
-
 // Note implements ingest.Gateway. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
-func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
-	now, header, last := in.Stream.Snapshot(), in.Header, &p.state(in.Header.Channel).noted
-	noted := &notedSegment{header.Broadcast, header.Position, now.Trailer != nil, expectedEnd(in, now)}
-	if noted.repeats(last.Load()) || !p.genuine(in, now) {
-		return
+func (p *Pipeline) Note(_ context.Context, in *ingest.Segment) {
+	if p.genuine(in, in.Stream.Snapshot()) {
+		p.Peers.Notes.Add(notes.Of(in))
 	}
-	last.Store(noted)
-	go p.Playlists.KeepNoting(context.WithoutCancel(ctx), &header, in.UploadPart(), noted.end, func() bool { return last.Load() == noted })
+}
+
+// noteOverdue passes on a sender's word that some of its earlier positions are over 6 s old. For an upload that must wait until the
+// group has its own position. Otherwise the next owner would count the same missing files again.
+func (p *Pipeline) noteOverdue(in *ingest.Segment) {
+	if in.Overdue > 0 && p.genuine(in, in.Stream.Snapshot()) {
+		p.Peers.Notes.Add(notes.Before(&in.Header, in.Overdue))
+	}
 }

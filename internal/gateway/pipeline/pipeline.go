@@ -54,7 +54,6 @@ type channelState struct {
 	// started is the number of the last broadcast that began here, and ladder that of the last that sent a segment.
 	started atomic.Uint64
 	ladder  atomic.Pointer[broadcastLadder]
-	noted   atomic.Pointer[notedSegment]
 	// doubted has the last parts of another gateway that differed from their replay here.
 	doubted atomic.Pointer[[]playlist.ResultID]
 	// refuted has the newest outputs that this gateway knows to be wrong. It is replaced under mu.

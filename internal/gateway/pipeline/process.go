@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -26,21 +27,21 @@ var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 
 // run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
 func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
-	forget := p.track(a.request())
-	r, err := p.process(ctx, arriving, a)
+	if in := a.request(); !in.Pinned {
+		p.noteOverdue(in)
+	}
+	r, err := p.processOrRepeat(ctx, arriving, a)
 	in := a.request()
 	if errors.Is(err, errWantsWhole) {
 		in.Opened()
 		if _, err = in.Await(arriving); err == nil {
-			r, err = p.process(ctx, arriving, a)
+			r, err = p.processOrRepeat(ctx, arriving, a)
 		} else {
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
 	if errors.Is(err, ingest.ErrUnavailable) {
 		p.Note(ctx, in)
-	} else {
-		forget()
 	}
 	if err != nil && in.Pinned && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
@@ -51,6 +52,8 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
 	in, freshCopy := a.request(), p.Registry.Fresh()
+	stopWatch := p.Peers.Notes.Watch(a.request, p.Note)
+	defer stopWatch()
 	t, err := p.accept(arriving, in)
 	if err != nil {
 		return ingest.Result{}, err
@@ -71,7 +74,9 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	opened, err := p.takePosition(ctx, t)
 	if err != nil {
 		return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
-	} else if opened.Entry != nil {
+	}
+	stopWatch()
+	if p.noteOverdue(in); opened.Entry != nil {
 		return p.alreadyDecided(t, opened.Entry), nil
 	}
 	if err := p.takeOverParts(t); err != nil {
@@ -88,10 +93,6 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
 	t.times.Leased = time.Now()
-	if in.Overdue > 0 {
-		// If this fails, the deadline of this position settles them.
-		go p.Playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.
-	}
 
 	if err := p.follow(arriving, t, a); err != nil {
 		return ingest.Result{}, err
@@ -177,7 +178,7 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 	}
 	for noted := false; ; {
 		first := in.Stream.Snapshot()
-		end := expectedEnd(in, first)
+		end := notes.ExpectedEnd(in, first)
 		switch {
 		case first.Err != nil:
 			return first, first.Err

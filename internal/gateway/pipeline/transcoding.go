@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/status"
 
+	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -58,7 +58,7 @@ type transcoding struct {
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: notes.ExpectedEnd(in, first), input: first.Prefix, delegated: in.Delegated, firstMark: first.Mark}
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
 	if first.Trailer == nil {
@@ -84,14 +84,6 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	t.partsObstacle = p.partsObstacle(t, first)
 	t.InParts = t.partsObstacle == ""
 	return t, nil
-}
-
-// expectedEnd is when a segment ended, or should if its sender keeps to real time.
-func expectedEnd(in *ingest.Segment, now segment.Snapshot) time.Time {
-	if now.Trailer != nil {
-		return now.Trailer.Ingested
-	}
-	return cmp.Or(in.Began, time.Now().Add(-milliseconds(now.Ms))).Add(milliseconds(min(in.Header.NominalMs, proof.MaxDurationMs)))
 }
 
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -96,9 +96,7 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 	}
 	request.Came, request.Follows, request.Gone = came, body.Follows, body.Gone
 	request.Came.At = came.At.Add(-time.Duration(body.AgeMs) * time.Millisecond)
-	if len(body.Signature) > 0 {
-		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.
-	}
+	request.Session = sessionOf(&body)
 	why := playlist.Switch{Reason: playlist.Reason(body.Reason), Replaces: body.Replaces, Backup: body.Backup}
 	if err := request.RefuseFailback(why.Reason); err != nil {
 		return push.Broadcast{}, err
@@ -106,8 +104,19 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content *pr
 	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came), Switch: why, BarEnds: body.Ends})
 	if errors.Is(err, playlist.ErrStale) {
 		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
+	} else if errors.Is(err, playlist.ErrReplayed) && len(body.Signature) == 0 {
+		err = playlist.ErrFenced
 	}
 	return push.Broadcast{Number: b.Number, Next: b.Next}, err
+}
+
+// sessionOf lets the playlist group refuse a start that is repeated after many others, be it by its sender or by whoever overheard it.
+func sessionOf(start *push.Start) uint64 {
+	if len(start.Signature) > 0 {
+		return binary.BigEndian.Uint64(start.Nonce) // Groups have stored these.
+	}
+	sum := proof.Sum(start.Nonce)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // readPreview returns no chunk if there is no preview. Call release in any case.

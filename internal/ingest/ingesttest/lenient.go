@@ -47,6 +47,11 @@ func (Lenient) AwaitListed(_ context.Context, _ string, position proof.Position)
 	return &playlist.View{First: position + 1}, nil
 }
 
+// FetchOutputs holds none.
+func (Lenient) FetchOutputs(context.Context, string, proof.Position) ([]ingest.Output, error) {
+	return nil, nil
+}
+
 // ClaimUploads has no playlist group to ask.
 func (Lenient) ClaimUploads(context.Context, string, playlist.UploadClaim) (*playlist.Uploads, error) {
 	return nil, ingest.ErrUnavailable

@@ -19,8 +19,7 @@ type answer struct {
 	// stopped ends with the input of its broadcast.
 	stopped context.Context
 
-	mu       sync.Mutex
-	segments int
+	mu sync.Mutex
 	outcome
 
 	// renditions has each segment's outputs, or is nil if they are not kept. They go when the history and all replies have done with them.
@@ -34,8 +33,9 @@ type answer struct {
 // An outcome is the sum of an upload's flights.
 type outcome struct {
 	// err is the first failure, if any.
-	err     error
-	partial bool
+	err      error
+	partial  bool
+	segments int
 	// placed says that a segment has used up a position, and last is the highest.
 	placed bool
 	last   proof.Position
@@ -90,15 +90,12 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	}
 }
 
-// keep holds on to a segment's outputs. Without memory for them the reply has no parts, as when another gateway made them.
+// keep holds on to a segment's outputs. Without memory for them, the reply fetches them again.
 func (a *answer) keep(index int, outputs []ingest.Output) {
 	if a.renditions == nil {
 		return
 	}
-	bytes := 0
-	for _, o := range outputs {
-		bytes += len(o.Data)
-	}
+	bytes := sizeOf(outputs)
 	if a.renditionBytes += bytes; a.held.Grow(bytes) == nil {
 		a.renditions[index] = outputs
 	}

@@ -29,8 +29,6 @@ const (
 	ownerKnownFor = 15 * time.Second
 	// claimTimeout outlasts an election.
 	claimTimeout = 2500 * time.Millisecond
-	// A file that is due waits for its sender's late retries until it is retriesWait old.
-	retriesWait = deadlines.Gap / 2
 	// lookEvery is how often a file that waits looks at the time.
 	lookEvery = 50 * time.Millisecond
 )
@@ -55,7 +53,8 @@ type channel struct {
 	// finished is closed once the newest broadcast here has finished.
 	finished chan struct{}
 
-	queue queue
+	queue    queue
+	unplaced unplaced
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
 	// leftovers counts the files that have been kept since their senders were sent away.
@@ -168,13 +167,18 @@ func (c *channel) serve(w http.ResponseWriter, r *request) error {
 // backdate gives an upload the deadline of its first try. The retry may still be on its way to a position.
 func (c *channel) backdate(firstTry *file, serial uint64) {
 	for ; ; time.Sleep(askEvery) {
-		age := time.Since(firstTry.arrival.at)
-		uploads, err := c.claim(playlist.UploadClaim{FirstTry: &playlist.FirstTry{Serial: serial, Hash: firstTry.described.Hash, Age: age}})
-		applied := err == nil && slices.ContainsFunc(uploads.Records, func(r playlist.UploadRecord) bool { return r.Serial == serial })
+		uploads := c.claimFirstTry(serial, firstTry.described.Hash, firstTry.arrival.at)
+		applied := uploads != nil && slices.ContainsFunc(uploads.Records, func(r playlist.UploadRecord) bool { return r.Serial == serial })
 		if applied || c.server.Awake().Sub(firstTry.readAt) > deadlines.Gap {
 			return
 		}
 	}
+}
+
+// claimFirstTry returns nil if the group does not answer.
+func (c *channel) claimFirstTry(serial, hash uint64, arrived time.Time) *playlist.Uploads {
+	uploads, _ := c.claim(playlist.UploadClaim{FirstTry: &playlist.FirstTry{Serial: serial, Hash: hash, Age: time.Since(arrived)}})
+	return uploads
 }
 
 // take reads a file, and cuts it in its turn unless it was taken before or is refused.
@@ -188,7 +192,9 @@ func (c *channel) take(f *file) (taken reply, err error) {
 	}
 	c.queue.markRead(f, c.server.Awake())
 	err = c.inTurn(f, func(confirmed bool) (err error) {
-		taken, err = c.carryOut(f, confirmed)
+		if taken, err = c.carryOut(f, confirmed); taken.answer != nil {
+			f.cutIn = c.uploads.Epoch
+		}
 		return err
 	})
 	return taken, err
@@ -258,18 +264,27 @@ func (c *channel) confirm() error {
 	if err := c.held.Resize(historyBytes); err != nil {
 		return err
 	}
-	// In a new epoch, the group's record is all that can ever have a position.
-	uploads, err := c.claim(playlist.UploadClaim{Gateway: c.server.name, Renew: true})
-	switch {
-	case err != nil:
-		return err
-	case uploads.Owner != c.server.name:
+	uploads, err := c.beginEpoch("")
+	if errors.Is(err, errMoved) {
 		c.uploads = nil
-		return errMoved
+	}
+	if err != nil {
+		return err
 	}
 	c.history.adopt(uploads, time.Now())
 	c.uploads, uploads.Records = uploads, nil
 	return nil
+}
+
+// beginEpoch makes this gateway the owner afresh, or fails with errMoved. The record that it returns is all that can ever have a position.
+func (c *channel) beginEpoch(displaces string) (*playlist.Uploads, error) {
+	uploads, err := c.claim(playlist.UploadClaim{Gateway: c.server.name, Displaces: displaces, Renew: true})
+	if err != nil {
+		return nil, err
+	} else if uploads.Owner != c.server.name {
+		return nil, errMoved
+	}
+	return uploads, nil
 }
 
 // stuckSince returns when a file's wait began, not counting the time in which files before it were cut at their pace.
@@ -322,7 +337,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 		return c.repeat(f, earlier)
 	case v == skipped:
 		c.awaitPositions() // The answer is final only once the file that passed it has its own.
-		return reply{}, errTooLate(f, "did not come in its turn")
+		return reply{}, c.history.refuseSkipped(f)
 	case joins:
 		return c.join(f)
 	}
@@ -375,12 +390,12 @@ func (c *channel) contend(f *file, confirmed bool) error {
 // in which the playlist group was known to answer, since until then they may be waiting at another gateway.
 func (c *channel) awaitMissing(f *file, v verdict, confirmed bool) error {
 	now, h := c.server.Awake(), &c.history
-	// Late retries keep the cursor moving, and would keep each punctual file waiting until that is a gap too.
-	overtakesRetries := v == later && time.Since(f.arrival.at) >= retriesWait && h.isSurelyOwn(&f.described, f.arrival.at) && h.isDue(&f.described, time.Now())
 	switch {
-	case (v == later || v == stranger) && !h.overdue(time.Now()) && !overtakesRetries:
+	case (v == later || v == stranger) && !h.overdue(time.Now()) && (v != later || !h.hasWaitedEnough(&f.described, f.arrival.at, time.Now())):
 		f.lastCall = time.Time{}
 		return errNotYet
+	case v == later && time.Since(h.likelyArrival(f)) >= placeAt && now.Sub(f.readAt) >= overtaking/2:
+		return nil
 	case v == later && time.Since(f.arrival.at) < backlogWait && time.Since(c.backlogSeen) < deadlines.Gap:
 		return errNotYet
 	case now.Sub(f.readAt) > patience/2:
@@ -402,6 +417,17 @@ func refusalOf(o *outsider) error {
 			"to take the channel, number from 0 or send under a new id, as /live/KEY/@ID/0.ts")
 	}
 	return ingest.Reword(playlist.ErrConflict, "this sender is refused, because the channel is taking its stream from another; send one stream for each key, with no variants")
+}
+
+// refuseSkipped blames the sender only if the file came after the one that passed it.
+func (h *history) refuseSkipped(f *file) error {
+	run := h.run()
+	for i := len(run) - 1; i > 0; i-- {
+		if liesBetween(&run[i-1].File, &f.described, &run[i].File) && f.arrival.at.Add(-f.arrival.doubt).Before(run[i].arrived) {
+			return ingest.Gap("the upload came in time, but a gateway was paused, cut off or short of CPU, and a later one went ahead of it; go on with the next")
+		}
+	}
+	return errTooLate(f, "did not come in its turn")
 }
 
 // errTooLate refuses an upload for good.

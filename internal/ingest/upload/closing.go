@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file ends a broadcast for the playlist with which its encoder says that it has finished.
@@ -94,7 +95,7 @@ func (c *channel) mayClose(f *file) error {
 	cursor := h.cursor()
 	doubted := h.refused != nil && names(h.refused)
 	switch waited := now.Sub(f.readAt); {
-	case awaited && waited < patience:
+	case awaited && now.Sub(c.stuckSince(f)) < patience:
 		return errNotYet
 	case cursor != nil && names(&cursor.File) && !doubted:
 		return nil
@@ -131,6 +132,7 @@ func (c *channel) end(f *file, number uint64) error {
 	if broadcast.Number != number {
 		return nil
 	}
+	broadcast.Next += proof.Position(c.history.missingAtEnd(&f.named))
 	err := c.server.End(f.ctx, c.name, broadcast)
 	if errors.Is(err, playlist.ErrFenced) {
 		return errNotOnAir

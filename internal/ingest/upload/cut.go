@@ -58,14 +58,9 @@ func (c *channel) goOn(f *file) error {
 	if c.running() {
 		return nil
 	}
-	err := c.attach(func() (*ingest.Broadcast, error) {
+	return c.attach(func() (*ingest.Broadcast, error) {
 		return c.server.Join(context.Background(), f.broadcastRequest(), c.uploads.Broadcast)
 	})
-	if err == nil {
-		// Positions that an earlier owner bound to no file can never be listed. They would hold the later ones back until those are overdue.
-		c.broadcast.GiveUpBefore(c.history.firstPendingPosition())
-	}
-	return err
 }
 
 // add makes a file the cursor, and cuts it.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -78,17 +77,6 @@ func (h *history) pace() time.Duration {
 
 func (h *history) sending(now time.Time) bool {
 	return h.onAir && now.Sub(h.heard) < max(playlist.OffAir, 2*h.pace())
-}
-
-// firstPendingPosition returns that of the oldest file which viewers cannot see whole. It is 0 if there is none.
-// It is also 0 if they can see that file's first segment, since the playlist group then leaves At unset.
-func (h *history) firstPendingPosition() proof.Position {
-	for _, e := range h.run() {
-		if e.Pending {
-			return e.At
-		}
-	}
-	return 0
 }
 
 func (h *history) nextSerial() uint64 {

@@ -19,18 +19,28 @@ const maxLeftovers = 6
 
 var errStaleLeftover = errors.New("the broadcast of a file that was kept is over")
 
-// keepLeftover reads the rest of a request that is being sent away. If it reports true, it has taken the body over.
-func (s *Server) keepLeftover(w http.ResponseWriter, sentAway *request) bool {
-	if sentAway.role != direct || sentAway.http.Method == http.MethodDelete || !s.readWholeFile(w, sentAway) {
+// keepLeftover reads the rest of a request that is refused for this gateway's own trouble. If it reports true, it has taken the body over.
+func (s *Server) keepLeftover(w http.ResponseWriter, refused *request, cause error) bool {
+	sentAway := errors.Is(cause, ingest.ErrSentAway)
+	unable := errors.Is(cause, ingest.ErrUnavailable) || errors.Is(cause, ingest.ErrNoWorkers)
+	goodKey := sentAway || refused.body != nil
+	if !goodKey || !sentAway && !unable || refused.leftover || refused.http.Method == http.MethodDelete || !s.readWholeFile(w, refused) {
 		return false
 	}
-	r := *sentAway
+	r := *refused
 	r.ctx, r.leftover = context.Background(), true
 	answered := s.track(&r)
 	go func() {
 		defer answered()
 		defer r.body.release()
-		s.keepOffering(&r)
+		c := s.holdChannel(r.Channel)
+		defer c.release()
+		if unable {
+			c.watchUnplaced(r)
+		}
+		if sentAway {
+			s.keepOffering(c, &r)
+		}
 	}()
 	return true
 }
@@ -54,9 +64,7 @@ func (s *Server) readWholeFile(w http.ResponseWriter, r *request) bool {
 }
 
 // keepOffering offers a leftover until some gateway has judged it, or it is of no more use.
-func (s *Server) keepOffering(r *request) {
-	c := s.holdChannel(r.Channel)
-	defer c.release()
+func (s *Server) keepOffering(c *channel, r *request) {
 	number, began := c.leftovers.Add(1), s.Awake()
 	for pace.Sleep(s.serving, askEvery) {
 		newerLeftovers := c.leftovers.Load() - number

@@ -60,6 +60,8 @@ func (q *queue) changes() <-chan struct{} {
 
 // others returns the files beside one that is whole: those that are whole too, and those that are arriving and worth waiting for.
 func (q *queue) others(f *file, now time.Time) (whole, arriving []*file) {
+	// A file that a pause has left little time cannot wait so long.
+	stalled := min(stalledAfter, max(placeAt-f.channel.server.Unread(f.arrival.since), overtaking/2))
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, other := range q.files {
@@ -68,7 +70,7 @@ func (q *queue) others(f *file, now time.Time) (whole, arriving []*file) {
 		case other == f, other.closing:
 		case !other.readAt.IsZero():
 			whole = append(whole, other)
-		case since != nil && now.Sub(*since) >= stalledAfter:
+		case since != nil && now.Sub(*since) >= stalled:
 		case other.joined.Sub(f.readAt) <= overtaking: // A second sender that streams its files always has a newer one arriving.
 			arriving = append(arriving, other)
 		}

@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"mime/multipart"
 	"net/http"
-	"net/textproto"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
@@ -49,50 +46,62 @@ func (e *entry) reply(retry bool) reply {
 
 // respond waits until viewers can see all of an upload, or never will.
 func (c *channel) respond(w http.ResponseWriter, f *file, r reply) error {
-	partial, err := c.awaitOutcome(f, r)
+	listed, err := c.awaitOutcome(f, r)
 	if err != nil {
 		return err
 	}
-	w.Header().Set(push.HeaderOutcome, string(ingest.Result{Partial: partial}.Outcome()))
-	if f.wantsRenditions() {
-		var outputs [][]ingest.Output
-		if r.answer != nil {
-			outputs = r.answer.outputs()
+	held := c.server.Memory.Hold(c.name)
+	defer held.Release()
+	var outputs [][]ingest.Output
+	if f.wantsRenditions() && !f.leftover {
+		if outputs, err = c.renditionsOf(f, r, listed, held); err != nil {
+			return err
 		}
+	}
+	w.Header().Set(push.HeaderOutcome, string(ingest.Result{Partial: listed.partial}.Outcome()))
+	if len(outputs) > 0 {
 		writeRenditions(w, f.named.Number, outputs)
+	} else if f.wantsRenditions() {
+		http.Error(w, fmt.Sprintf("upload %d was listed, but its renditions are no longer held; go on with the next", f.named.Number), http.StatusNotAcceptable)
 	}
 	return nil
 }
 
-func (c *channel) awaitOutcome(f *file, r reply) (partial bool, err error) {
+// awaitOutcome fails unless all of the upload is listed.
+func (c *channel) awaitOutcome(f *file, r reply) (_ outcome, err error) {
 	own := outcome{err: errMoved, inDoubt: true}
 	if r.answer != nil {
 		if own, err = r.answer.await(); err != nil {
-			return false, err
+			return outcome{}, err
 		}
 	}
 	switch {
 	case own.err == nil:
-		return own.partial, c.awaitShown(f.ctx, own.last)
+		return own, c.awaitShown(f.ctx, own.last)
 	case errors.Is(own.err, ingest.ErrSentAway), !own.inDoubt && (!r.retry || errors.Is(own.err, ingest.ErrGap)):
-		return false, own.err
+		return outcome{}, own.err
+	}
+	if ingest.LostPosition(own.err) {
+		c.claimFirstTry(r.serial, f.described.Hash, f.arrival.at.Add(-f.arrival.doubt)) // A retry may have taken it.
 	}
 	record, passed, err := c.awaitRecord(f, r.serial)
 	switch {
 	case err != nil:
-		return false, err
+		return outcome{}, err
 	case record == nil && ingest.LostPosition(own.err):
-		return false, errMoved // It is routed again, as if its sender had retried.
+		return outcome{}, errMoved // It is routed again, as if its sender had retried.
 	case record == nil && passed && r.retry:
-		return false, errTooLate(f, fmt.Sprintf("failed before (%s)", own.err))
+		return outcome{}, errTooLate(f, fmt.Sprintf("failed before (%s)", own.err))
 	case record == nil:
-		return false, own.err
+		return outcome{}, own.err
+	case record.Whole() && record.Next == 0:
+		return outcome{partial: record.Partial}, nil
 	case record.Whole():
-		return record.Partial, nil
+		return outcome{partial: record.Partial, segments: int(record.Parts), last: record.Next - 1}, nil
 	case record.Gap:
-		return false, ingest.Gap("the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next")
+		return outcome{}, ingest.Gap("the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next")
 	}
-	return false, errTooLate(f, "is not listed whole")
+	return outcome{}, errTooLate(f, "is not listed whole")
 }
 
 // awaitShown returns once the playlist has reached a position, which it does only when all before it are decided too.
@@ -127,44 +136,4 @@ func (c *channel) awaitRecord(f *file, serial uint64) (_ *playlist.UploadRecord,
 		}
 	}
 	return nil, false, errNotShown
-}
-
-// wholeRendition returns a rendition's piece of each segment, or nil if one is missing.
-func wholeRendition(name string, segments [][]ingest.Output) (pieces [][]byte, size int) {
-	for _, outputs := range segments {
-		i := slices.IndexFunc(outputs, func(o ingest.Output) bool { return o.Name == name && o.Data != nil })
-		if i < 0 {
-			return nil, 0
-		}
-		pieces, size = append(pieces, outputs[i].Data), size+len(outputs[i].Data)
-	}
-	return pieces, size
-}
-
-func writeRenditions(w http.ResponseWriter, number uint64, segments [][]ingest.Output) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(uploadTimeout))
-	parts := multipart.NewWriter(w)
-	defer parts.Close()
-	w.Header().Set("Content-Type", "multipart/mixed; boundary="+parts.Boundary())
-	if len(segments) == 0 {
-		return
-	}
-	for _, o := range segments[0] {
-		pieces, size := wholeRendition(o.Name, segments)
-		if pieces == nil {
-			continue
-		}
-		part, err := parts.CreatePart(textproto.MIMEHeader{
-			"Content-Type":        {"video/MP2T"},
-			"Content-Length":      {strconv.Itoa(size)},
-			"Content-Disposition": {fmt.Sprintf("attachment; filename=%q", fmt.Sprintf("%s_%d.ts", o.Name, number))},
-			"Rendition-Name":      {o.Name},
-		})
-		if err != nil {
-			return
-		}
-		for _, piece := range pieces {
-			_, _ = part.Write(piece)
-		}
-	}
 }

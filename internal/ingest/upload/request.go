@@ -36,6 +36,8 @@ type request struct {
 	unsized bool
 	// leftover says that its sender has been sent away, and waits for no answer.
 	leftover bool
+	// cutIn is the epoch in which this gateway gave its file a position, or 0.
+	cutIn uint64
 }
 
 func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
@@ -59,7 +61,7 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 	case forwarded && anotherMayServe(err):
 		http.Error(w, err.Error(), statusDeclined)
 	default:
-		kept = errors.Is(err, ingest.ErrSentAway) && s.keepLeftover(w, r)
+		kept = s.keepLeftover(w, r, err)
 		ingest.RefuseOrRedirect(w, r.withSafeReferral(err), hr.URL.RequestURI())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,8 @@ const (
 	patience = 20 * time.Second
 	// askEvery spaces the calls of a group that does not answer.
 	askEvery = 100 * time.Millisecond
+	// readAheadAfter is how long a body may lie unread for that. Where the kernel cannot date it, its 6 s begin so much too late.
+	readAheadAfter = 20 * time.Millisecond
 	// maxMoves bounds how often one request follows its channel to another owner.
 	maxMoves = 6
 	// An owner is excused up to maxExcuses forwards that failed while this gateway was paused or starved itself.
@@ -74,6 +77,9 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 	c := s.holdChannel(r.Channel)
 	defer c.release()
 	failed, began := "", s.Awake()
+	// After an outage, a file's gap must not wait for an owner that turns out to be silent.
+	unrouted := *r
+	watch := sync.OnceFunc(func() { go c.watchUnplaced(unrouted) })
 	for moves := 0; moves < maxMoves; {
 		if s.stopping() {
 			return s.passOn(w, r, c)
@@ -85,6 +91,7 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 			if err := s.mayWaitForGroup(r, began); err != nil {
 				return err
 			}
+			watch()
 			time.Sleep(askEvery)
 			moves = 0 // An owner that has failed cannot be replaced until the group answers.
 			continue
@@ -94,7 +101,9 @@ func (s *Server) route(w http.ResponseWriter, r *request) error {
 			return errMoved
 		default:
 			sent := s.ArrivalBefore(0, 0)
+			slowAnswer := c.ifHeldUpHere(r, watch)
 			err = c.forwardToOwner(w, r, name)
+			slowAnswer.Stop()
 			if ownFault := s.Unread(sent) > overtaking && moves < maxExcuses; !ownFault {
 				failed = name
 			}
@@ -125,7 +134,7 @@ func (c *channel) findOwner(r *request, failed string) (string, error) {
 	if r.role == owner {
 		claim = playlist.UploadClaim{} // If the channel has no owner now, the sender's own gateway is the better one.
 	}
-	slowAnswer := time.AfterFunc(time.Until(r.Came.At.Add(askEvery)), r.body.readAhead)
+	slowAnswer := time.AfterFunc(time.Until(r.Came.At.Add(readAheadAfter)), r.body.readAhead)
 	defer slowAnswer.Stop()
 	uploads, err := c.claim(claim)
 	if err != nil {

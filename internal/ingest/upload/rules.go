@@ -74,7 +74,9 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 func (h *history) isSuspect(f *playlist.UploadFile, arrived, now time.Time) bool {
 	mayBeRestart := f.Number <= 1 && len(h.run()) > 1
 	hasRival := now.Sub(h.contested) < playlist.OffAir
-	return mayBeRestart || hasRival || h.overdue(arrived)
+	cursor := &h.cursor().File
+	wentBack := f.Begin.Sub(cursor.Begin) < -tolerance(cursor) // Once numbers have wrapped, a file that was passed over has the next one again.
+	return mayBeRestart || hasRival || h.overdue(arrived) || wentBack && h.hasSkipped(f, arrived, now)
 }
 
 func (h *history) keepsOut(o *outsider, arrived, now time.Time) bool {

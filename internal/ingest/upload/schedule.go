@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -42,12 +43,22 @@ func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 	return int(min(count, uint64(silence/each)+playlist.RememberedUploads))
 }
 
+// missingAtEnd returns how many files follow the cursor, up to the last that a closing playlist names.
+func (h *history) missingAtEnd(last *playlist.UploadFile) int {
+	cursor := h.cursor()
+	if cursor == nil || !h.countsFiles() || !signsOf(&cursor.File, last).has(sameAddress) || last.Number < cursor.File.Number {
+		return 0
+	}
+	return int(min(last.Number-cursor.File.Number, playlist.RememberedUploads))
+}
+
 // madeAfter returns how long after an earlier file one of the same sender ends, in real time.
 func madeAfter(earlier, f *playlist.UploadFile) time.Duration {
 	if !resetsClock(earlier, f) {
 		return f.End.Sub(earlier.End)
 	}
-	return time.Duration(min(numberAfter(earlier, f)-earlier.Number, playlist.RememberedUploads)) * length(f)
+	files := max(numberAfter(earlier, f), earlier.Number+1) - earlier.Number
+	return time.Duration(min(files, playlist.RememberedUploads)) * length(f)
 }
 
 // isSurelyOwn reports whether a later file is from the sender on air, however far the cursor is behind it.
@@ -58,7 +69,22 @@ func (h *history) isSurelyOwn(f *playlist.UploadFile, arrived time.Time) bool {
 	})
 }
 
-// isDue reports whether the sender on air would have made a file by then, in real time.
-func (h *history) isDue(f *playlist.UploadFile, then time.Time) bool {
-	return slices.ContainsFunc(h.run(), func(e *entry) bool { return then.Sub(e.arrived) >= madeAfter(&e.File, f) })
+// hasWaitedEnough reports whether a later file must pass the missing ones, though the cursor's next is not overdue.
+// Late retries keep the cursor moving, and would keep each punctual file waiting until that is a gap too.
+func (h *history) hasWaitedEnough(f *playlist.UploadFile, arrived, now time.Time) bool {
+	if now.Sub(arrived) < deadlines.Gap/2 {
+		return false
+	}
+	if h.cursor().inherited && h.isClose(f) {
+		return true // The group's clock stands still in an outage, so the cursor may be much older than it seems.
+	}
+	isDue := slices.ContainsFunc(h.run(), func(e *entry) bool { return now.Sub(e.arrived) >= madeAfter(&e.File, f) })
+	return isDue && h.isSurelyOwn(f, arrived)
+}
+
+// likelyArrival settles the doubt about a later file's date. One that came in real time was not there before it was due.
+func (h *history) likelyArrival(f *file) time.Time {
+	cursor := h.cursor()
+	late := f.arrival.at.Sub(cursor.arrived) - madeAfter(&cursor.File, &f.described)
+	return f.arrival.at.Add(-min(f.arrival.doubt, max(late, 0)))
 }

@@ -187,12 +187,6 @@ func (c *Client) ClaimUploads(ctx context.Context, channel string, claim playlis
 	return result.Uploads, err
 }
 
-// Skip makes gaps of a broadcast's undecided positions before next. It follows the Lease or Open of a later one.
-func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
-	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_Skip{Skip: &pb.Skip{Broadcast: broadcast, Next: uint64(next)}}})
-	return err
-}
-
 // End says that a broadcast has no positions from next on. Viewers are told once all before it are decided.
 func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
 	// An End is never too far ahead: it drops what is out of reach, and no leap can follow it.

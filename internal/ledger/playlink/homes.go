@@ -151,7 +151,7 @@ func (h *Homes) Read(ctx context.Context, channel string, wait *proof.Position) 
 
 func (h *Homes) readTo(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	if len((*h.byGroup.Load())[h.client.Group(channel)]) == 0 || len(channel) > playlist.MaxNameBytes || h.client.Down(channel) {
-		return h.client.group(channel).readTo(ctx, channel, reach)
+		return h.client.group(channel).readAfterNotes(ctx, channel, reach)
 	}
 	for {
 		f := h.join(channel, reach)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
@@ -25,7 +26,7 @@ func TestASenderThatIsFarAheadGoesOnUnlessARestoreMadeItSo(t *testing.T) {
 
 		a.LeastBroadcast = 0
 		require.True(t, a.list(source("c", 1, 1000), time.Now()))
-		require.NoError(t, a.Skip(a.ctx(), "c", 1, 1000))
+		require.NoError(t, a.Note(a.ctx(), new(source("c", 1, 999).Header()), nil, time.Now().Add(-deadlines.Gap)))
 		view, err := b.Read(b.ctx(), "c", nil)
 		require.NoError(t, err)
 		require.EqualValues(t, 1, view.Broadcast)
@@ -92,7 +93,7 @@ func (g *gateway) keepNoting(p proof.Position) <-chan struct{} {
 	over := make(chan struct{})
 	go func() {
 		defer close(over)
-		g.KeepNoting(g.cluster.t.Context(), new(source("c", 1, p).Header()), nil, time.Now().Add(-playlist.Silence), func() bool { return true })
+		g.noteThroughOutage(p, time.Now().Add(-playlist.Silence))
 	}()
 	return over
 }

@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,7 +9,37 @@ import (
 
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/proof"
 )
+
+// noteThroughOutage does for a position of channel c as a gateway's table of notes does.
+func (g *gateway) noteThroughOutage(p proof.Position, end time.Time) {
+	for again := true; again; {
+		again = errors.Is(g.Note(g.cluster.t.Context(), new(source("c", 1, p).Header()), nil, end), ErrUnavailable) && g.AwaitReturn("c")
+	}
+}
+
+func TestAViewersReadWaitsForOtherGatewaysNotesOnlyAfterALongOutage(t *testing.T) {
+	for outage, next := range map[time.Duration]proof.Position{3 * time.Second: 1, 7 * time.Second: 2} {
+		simnet.Run(t, outage.String(), func(t *testing.T) {
+			c, slow := onAirWithEvents(t)
+			quick := c.gateway("quick")
+			c.hosts[0].stop()
+			go slow.noteThroughOutage(1, time.Now())
+			time.Sleep(outage)
+
+			slow.freeze(true, c.hosts...)
+			c.hosts[0].start()
+			c.until("the group is back", func() bool { return !quick.Down("c") })
+			time.AfterFunc(700*time.Millisecond, func() { slow.freeze(false, c.hosts...) })
+			began := time.Now()
+			view, err := NewHomes(quick.Client, nil).Read(quick.ctx(), "c", nil)
+			require.NoError(t, err)
+			require.Equal(t, next, view.Next())
+			require.Less(t, time.Since(began), time.Duration(next-1)*notesTake+100*time.Millisecond)
+		})
+	}
+}
 
 func TestANoteThatWaitedOutAnOutageLeavesAsSoonAsTheGroupIsBack(t *testing.T) {
 	const toCommit = 30 * time.Millisecond
@@ -17,7 +48,7 @@ func TestANoteThatWaitedOutAnOutageLeavesAsSoonAsTheGroupIsBack(t *testing.T) {
 			c, a := onAirWithEvents(t)
 			c.hosts[0].stop()
 			time.Sleep(2*timeout + phase)
-			go a.KeepNoting(t.Context(), new(source("c", 1, 1).Header()), nil, time.Now(), func() bool { return true })
+			go a.noteThroughOutage(1, time.Now())
 			time.Sleep(deadlines.Gap + noteEvery - phase)
 
 			c.hosts[0].start()

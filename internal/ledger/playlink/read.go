@@ -72,7 +72,7 @@ func reachFor(wait *proof.Position) playlist.Cursor {
 func (c *Client) readFor(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchLimit)
 	defer cancel()
-	return c.group(channel).readTo(ctx, channel, reach)
+	return c.group(channel).readAfterNotes(ctx, channel, reach)
 }
 
 // readTo waits until the playlist has all that is behind reach.

@@ -40,6 +40,7 @@ type remote struct {
 	unanswered time.Duration // for which requests have waited, with no answer to any
 	down       bool          // either went on too long: everything fails at once
 	returned   chan struct{} // closed when down ends, and nil while it is false
+	notesWait  notesWait
 	ticks      int
 	lastID     uint64
 	calls      map[uint64]*call
@@ -192,6 +193,7 @@ func (g *remote) observe(from *pulser, s *groupStatus) {
 			close(g.returned)
 		}
 		g.silent, g.down, g.returned = 0, false, nil
+		g.notesWait.hearLeader(time.Now())
 		g.ready.Store(true)
 	}
 }

@@ -316,14 +316,6 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 	return *result.Entry, nil
 }
 
-// Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
-func (c *Client) Note(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
-	cmd, seg := c.aboutNominal(h, part, end)
-	cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
-	_, err := c.call(ctx, cmd)
-	return err
-}
-
 // Dispute records that an output has failed a check here. Any other gateway may then list the position only as referees made it.
 func (c *Client) Dispute(ctx context.Context, h *proof.Header) error {
 	dispute := &pb.Dispute{Segment: c.aboutHeader(h)}

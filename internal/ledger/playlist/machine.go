@@ -115,6 +115,9 @@ func (m *Machine) beginEpoch(b *pb.Batch) {
 	}
 	for _, ch := range m.timerHeap {
 		ch.senders.redate(m.now, clocks)
+		if m.version >= version7 {
+			ch.uploadLog.age(outage)
+		}
 		if len(ch.pending) > 0 {
 			ch.recomputeDeadlines(m.now, outage, clocks)
 			ch.due = ch.nextDue(m.version)
@@ -138,6 +141,8 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		m.confirmWithdrawal(cmd.Channel, WrongOutputOf(op.ConfirmWithdrawal))
 	case *pb.Command_Handshake:
 		r.Refusal = m.handshake(cmd.Channel, op.Handshake)
+	case *pb.Command_LookUp:
+		r = m.lookUp(cmd.Channel, op.LookUp)
 	case *pb.Command_Report:
 		m.report(cmd.Channel, reportOf(op.Report))
 	case *pb.Command_Told:
@@ -156,6 +161,20 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		m.settle(ch, out)
 	}
 	return r
+}
+
+func (m *Machine) lookUp(name string, cmd *pb.LookUp) Result {
+	ch := m.channels[name]
+	if m.version < version7 || ch == nil {
+		return Result{Refusal: ErrInvalid}
+	}
+	switch source, decided := ch.lookUp(proof.Position(cmd.Position)); source {
+	case proof.Hash{}:
+		return Result{}
+	case hashOf(cmd.Digest):
+		return Result{Entry: decided, Reopened: true}
+	}
+	return Result{Refusal: ErrConflict}
 }
 
 // channel returns the one that a command names. Only some commands may be the first about a channel.
@@ -183,10 +202,13 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 		}
 		seg := segmentOf(from, about)
 		run := func() Result { return m.runOnSegment(ch, hour, cmd, seg) }
-		if seg.Part != nil {
-			return ch.takeUploadPart(m.now, cmd, seg, run)
+		if seg.Part == nil {
+			return run()
 		}
-		return run()
+		if m.version >= version7 {
+			defer ch.locateUpload(seg)
+		}
+		return ch.takeUploadPart(m.now, cmd, seg, run)
 	}
 	switch op := cmd.Op.(type) {
 	case *pb.Command_Start:
@@ -206,7 +228,7 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 	case *pb.Command_Withdraw:
 		return ch.withdraw(op.Withdraw, m.version, out)
 	case *pb.Command_UploadClaim:
-		return Result{Uploads: ch.claimUploads(m.now, op.UploadClaim, cmd.Clock)}
+		return Result{Uploads: m.claimUploads(ch, op.UploadClaim, cmd.Clock)}
 	}
 	return Result{Refusal: ErrInvalid}
 }

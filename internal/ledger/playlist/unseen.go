@@ -1,6 +1,8 @@
 package playlist
 
 import (
+	"slices"
+
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -8,12 +10,24 @@ import (
 // A listing waits behind any undecided position. If a long outage begins then, the next leader shows it just before a leap
 // takes it away. This file takes such listings out of their channel's usage.
 
-// unseenUsage is that of a channel's newest listings, for as long as a leap would remove them unseen.
-type unseenUsage struct {
+// An unseenListing is one that no leader has shown, or only a later one than decided it.
+type unseenListing struct {
 	Usage
-	// They were decided in epoch, and the last of them is at last.
-	epoch uint64
-	last  proof.Position
+	epoch    uint64
+	position proof.Position
+}
+
+// unseenUsage has a channel's. Freeze relies on listings never being changed in place.
+type unseenUsage struct {
+	listings []unseenListing
+	// sum takes their place before version 7.
+	sum unseenListing
+}
+
+func (u *unseenUsage) forget(seen func(unseenListing) bool) {
+	if slices.ContainsFunc(u.listings, seen) {
+		u.listings = append([]unseenListing(nil), slices.DeleteFunc(slices.Clone(u.listings), seen)...)
+	}
 }
 
 // decide is channel.decide, which also notes a new listing as unseen.
@@ -23,38 +37,57 @@ func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide)
 	if earlier != nil || r.Entry == nil || r.Entry.Gap() {
 		return r
 	}
-	if ch.unseen.last < ch.shown.next() || ch.unseen.Hour != hour {
-		ch.unseen = unseenUsage{Usage: Usage{Hour: hour}}
+	listing := unseenListing{Usage{hour, uint64(r.Entry.DurationMs), cmd.Price}, m.epoch, seg.Position}
+	if m.version < version7 {
+		m.sumUnseen(ch, listing)
+		return r
 	}
-	ch.unseen.include(Usage{Ms: uint64(r.Entry.DurationMs), Price: cmd.Price})
-	ch.unseen.epoch, ch.unseen.last = m.epoch, max(ch.unseen.last, seg.Position)
+	ch.unseen.forget(func(l unseenListing) bool { return l.position < ch.shown.next() })
+	if seg.Position > ch.shown.next() {
+		ch.unseen.listings = append(slices.Clip(ch.unseen.listings), listing)
+	}
 	return r
 }
 
-// forgetSeen follows every change. Listings that their own leader has shown stay counted, or a sender could erase its usage by leaps.
+// forgetSeen follows every change. Listings that their own leader has shown stay counted.
 func (m *Machine) forgetSeen(ch *channel) {
-	if ch.unseen.last < ch.shown.next() && ch.unseen.epoch == m.epoch {
-		ch.unseen = unseenUsage{}
+	seen := func(l unseenListing) bool { return l.position < ch.shown.next() && l.epoch == m.epoch }
+	if ch.unseen.forget(seen); seen(ch.unseen.sum) || m.version >= version7 {
+		ch.unseen.sum = unseenListing{}
 	}
 }
 
 // leapAndUncount is leap, which also takes back the usage of the unseen listings that it removes.
 func (m *Machine) leapAndUncount(ch *channel, broadcast uint64, reached proof.Position, out *Outcome) Result {
-	unseen, next := ch.unseen, ch.next()
+	// With no outage since its listing, it is the sender's own leap that hides a segment. Recorders still get that.
+	hidden := slices.DeleteFunc(slices.Clone(ch.unseen.listings), func(l unseenListing) bool { return l.epoch == m.epoch })
+	hidden, next := append(hidden, ch.unseen.sum), ch.next()
 	r := m.leap(ch, broadcast, reached, out)
-	if newest := &ch.usage.newest; ch.shown.next() > next && unseen.Hour != 0 && unseen.Hour == newest.Hour {
-		newest.Ms, newest.Price, ch.unseen = newest.Ms-unseen.Ms, newest.Price-unseen.Price, unseenUsage{}
+	for _, l := range hidden {
+		if newest := &ch.usage.newest; ch.shown.next() > next && l.Hour != 0 && l.Hour == newest.Hour {
+			newest.Ms, newest.Price, ch.unseen = newest.Ms-l.Ms, newest.Price-l.Price, unseenUsage{}
+		}
 	}
 	return r
 }
 
+func (l unseenListing) proto() *pb.UnseenUsage {
+	return &pb.UnseenUsage{Hour: l.Hour, Ms: l.Ms, Price: l.Price, Epoch: l.epoch, Last: uint64(l.position)}
+}
+
+func unseenListingOf(m *pb.UnseenUsage) unseenListing {
+	return unseenListing{Usage{m.GetHour(), m.GetMs(), m.GetPrice()}, m.GetEpoch(), proof.Position(m.GetLast())}
+}
+
 func (u unseenUsage) proto() *pb.UnseenUsage {
-	if u == (unseenUsage{}) {
+	if u.sum == (unseenListing{}) && len(u.listings) == 0 {
 		return nil
 	}
-	return &pb.UnseenUsage{Hour: u.Hour, Ms: u.Ms, Price: u.Price, Epoch: u.epoch, Last: uint64(u.last)}
+	m := u.sum.proto()
+	m.Listings = convert(u.listings, unseenListing.proto)
+	return m
 }
 
 func unseenUsageOf(m *pb.UnseenUsage) unseenUsage {
-	return unseenUsage{Usage{m.GetHour(), m.GetMs(), m.GetPrice()}, m.GetEpoch(), proof.Position(m.GetLast())}
+	return unseenUsage{convert(m.GetListings(), unseenListingOf), unseenListingOf(m)}
 }

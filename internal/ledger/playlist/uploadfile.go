@@ -60,6 +60,8 @@ type UploadRecord struct {
 	Parts, Listed uint32
 	// Gap says that a part became one, and Partial that a part lacks a rendition.
 	Gap, Partial bool
+	// Next is the position after its last part, once that has one. It is 0 before version 7.
+	Next proof.Position
 
 	// The rest are worked out for each answer. Age is the time since it arrived.
 	Age time.Duration

@@ -69,6 +69,25 @@ func (u *uploadLog) expire(now Time) {
 	}
 }
 
+// age adds to each record the time that the group's clock did not count.
+func (u *uploadLog) age(outage Time) {
+	for i := range u.records {
+		u.records[i].arrived -= min(u.records[i].arrived, outage)
+	}
+}
+
+// claimUploads is channel.claimUploads, which also makes gaps of the positions that an epoch leaves with no file. Nobody can take those any more.
+func (m *Machine) claimUploads(ch *channel, claim *pb.UploadClaim, clock uint64) *Uploads {
+	before := ch.uploadLog.epoch
+	answer := ch.claimUploads(m.now, claim, clock)
+	for i := range ch.pending {
+		if m.version >= version7 && answer.Epoch != before && answer.Uploaded && ch.pending[i].idle() {
+			ch.gap(m.now, i)
+		}
+	}
+	return answer
+}
+
 // claimUploads answers an UploadClaim from the gateway with this clock.
 func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *Uploads {
 	u := &ch.uploadLog
@@ -164,6 +183,14 @@ func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run f
 	ch.recordUploadPart(seg, now-min(now, age))
 	ch.uploadLog.heard = now
 	return result
+}
+
+// locateUpload notes where an upload ends, if the segment is its last part and has that position.
+func (ch *channel) locateUpload(seg *segment) {
+	s := ch.slot(seg.Position)
+	if i, found := ch.uploadLog.find(seg.Part.Serial); found && seg.Part.Last && s != nil && s.binding == seg.Part.binding() {
+		ch.uploadLog.records[i].Next = seg.Position + 1
+	}
 }
 
 func (p *UploadPart) binding() binding { return binding{p.Serial, p.Epoch, p.Index} }

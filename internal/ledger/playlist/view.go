@@ -70,6 +70,17 @@ func (v *View) oldest() proof.Position { return v.First - proof.Position(len(v.R
 // Next returns the position after the last entry.
 func (v *View) Next() proof.Position { return v.First + proof.Position(len(v.Entries)) }
 
+// EntryAt returns one that is listed or was lately, or nil.
+func (v *View) EntryAt(p proof.Position) *Entry {
+	switch {
+	case p < v.oldest() || p >= v.Next():
+		return nil
+	case p < v.First:
+		return &v.Removed[p-v.oldest()]
+	}
+	return &v.Entries[p-v.First]
+}
+
 // A Broadcast is one unbroken run of a channel's sender.
 type Broadcast struct {
 	// Number is 1 for a channel's first broadcast.

@@ -179,6 +179,7 @@ type Command struct {
 	//	*Command_Withdraw
 	//	*Command_ConfirmWithdrawal
 	//	*Command_Handshake
+	//	*Command_LookUp
 	Op            isCommand_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -445,6 +446,15 @@ func (x *Command) GetHandshake() *Handshake {
 	return nil
 }
 
+func (x *Command) GetLookUp() *LookUp {
+	if x != nil {
+		if x, ok := x.Op.(*Command_LookUp); ok {
+			return x.LookUp
+		}
+	}
+	return nil
+}
+
 type isCommand_Op interface {
 	isCommand_Op()
 }
@@ -534,6 +544,10 @@ type Command_Handshake struct {
 	Handshake *Handshake `protobuf:"bytes,50,opt,name=handshake,oneof"`
 }
 
+type Command_LookUp struct {
+	LookUp *LookUp `protobuf:"bytes,55,opt,name=look_up,json=lookUp,oneof"`
+}
+
 func (*Command_Lease) isCommand_Op() {}
 
 func (*Command_Open) isCommand_Op() {}
@@ -575,6 +589,8 @@ func (*Command_Withdraw) isCommand_Op() {}
 func (*Command_ConfirmWithdrawal) isCommand_Op() {}
 
 func (*Command_Handshake) isCommand_Op() {}
+
+func (*Command_LookUp) isCommand_Op() {}
 
 // Restored has every channel leap past the positions that the lost ledger can have used.
 type Restored struct {
@@ -1187,6 +1203,59 @@ func (x *Dispute) GetSegment() *Segment {
 	return nil
 }
 
+// LookUp asks what became of a source, and changes nothing. It is answered as an Open is if the position has a source, and otherwise with nothing.
+type LookUp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position" json:"position,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookUp) Reset() {
+	*x = LookUp{}
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookUp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookUp) ProtoMessage() {}
+
+func (x *LookUp) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookUp.ProtoReflect.Descriptor instead.
+func (*LookUp) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LookUp) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *LookUp) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 // Abort says that a leased segment broke off for good. It becomes a gap.
 type Abort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1197,7 +1266,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1278,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[11]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1291,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Abort) GetSegment() *Segment {
@@ -1253,7 +1322,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1334,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[12]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1347,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Start) GetNonce() []byte {
@@ -1342,7 +1411,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1423,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[13]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1436,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Handshake) GetSession() uint64 {
@@ -1401,7 +1470,7 @@ type Sender struct {
 
 func (x *Sender) Reset() {
 	*x = Sender{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1482,7 @@ func (x *Sender) String() string {
 func (*Sender) ProtoMessage() {}
 
 func (x *Sender) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[14]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1495,7 @@ func (x *Sender) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sender.ProtoReflect.Descriptor instead.
 func (*Sender) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sender) GetUnreadMs() uint32 {
@@ -1491,7 +1560,7 @@ type Switch struct {
 
 func (x *Switch) Reset() {
 	*x = Switch{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1572,7 @@ func (x *Switch) String() string {
 func (*Switch) ProtoMessage() {}
 
 func (x *Switch) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[15]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1585,7 @@ func (x *Switch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Switch.ProtoReflect.Descriptor instead.
 func (*Switch) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Switch) GetReason() uint32 {
@@ -1560,7 +1629,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1641,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[16]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1654,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *End) GetBroadcast() uint64 {
@@ -1620,7 +1689,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1701,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[17]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1714,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{17}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Skip) GetBroadcast() uint64 {
@@ -1673,7 +1742,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1754,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[18]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1767,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{18}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Leap) GetBroadcast() uint64 {
@@ -1729,7 +1798,7 @@ type Bar struct {
 
 func (x *Bar) Reset() {
 	*x = Bar{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1810,7 @@ func (x *Bar) String() string {
 func (*Bar) ProtoMessage() {}
 
 func (x *Bar) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[19]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1823,7 @@ func (x *Bar) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bar.ProtoReflect.Descriptor instead.
 func (*Bar) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{19}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bar) GetEnds() uint64 {
@@ -1796,7 +1865,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1877,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[20]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1890,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{20}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Forget) GetEnds() uint64 {
@@ -1841,7 +1910,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1922,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[21]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1935,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Collect) GetAnswers() []*Collect_Answer {
@@ -1885,7 +1954,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1966,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[22]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1979,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
 }
 
 // Report asks for a notice about the account or the worker that stands in the channel's place.
@@ -1926,7 +1995,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2007,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[23]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2020,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{23}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Report) GetTurn() uint32 {
@@ -1994,7 +2063,7 @@ type Told struct {
 
 func (x *Told) Reset() {
 	*x = Told{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2075,7 @@ func (x *Told) String() string {
 func (*Told) ProtoMessage() {}
 
 func (x *Told) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[24]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2088,7 @@ func (x *Told) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Told.ProtoReflect.Descriptor instead.
 func (*Told) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{24}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Told) GetBroadcast() uint64 {
@@ -2063,7 +2132,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2144,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[25]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2157,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{25}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Result) GetRefusal() uint32 {
@@ -2179,7 +2248,7 @@ type Collect_Answer struct {
 
 func (x *Collect_Answer) Reset() {
 	*x = Collect_Answer{}
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2260,7 @@ func (x *Collect_Answer) String() string {
 func (*Collect_Answer) ProtoMessage() {}
 
 func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_command_proto_msgTypes[26]
+	mi := &file_tombola_playlist_v1_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2273,7 @@ func (x *Collect_Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect_Answer.ProtoReflect.Descriptor instead.
 func (*Collect_Answer) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{21, 0}
+	return file_tombola_playlist_v1_command_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *Collect_Answer) GetNumber() uint64 {
@@ -2242,7 +2311,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04hour\x18\x06 \x01(\rR\x04hour\x12\x17\n" +
 	"\aunix_ms\x18\a \x01(\x04R\x06unixMs\x128\n" +
 	"\bcommands\x18\b \x03(\v2\x1c.tombola.playlist.v1.CommandR\bcommands\x129\n" +
-	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xa3\n" +
+	"\brestored\x18\t \x01(\v2\x1d.tombola.playlist.v1.RestoredR\brestored\"\xdb\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x14\n" +
@@ -2271,7 +2340,8 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\badd_part\x18\x1b \x01(\v2\x1c.tombola.playlist.v1.AddPartH\x00R\aaddPart\x12;\n" +
 	"\bwithdraw\x18\x1c \x01(\v2\x1d.tombola.playlist.v1.WithdrawH\x00R\bwithdraw\x12P\n" +
 	"\x12confirm_withdrawal\x18\x1d \x01(\v2\x1f.tombola.playlist.v1.WithdrawalH\x00R\x11confirmWithdrawal\x12>\n" +
-	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshakeB\x04\n" +
+	"\thandshake\x182 \x01(\v2\x1e.tombola.playlist.v1.HandshakeH\x00R\thandshake\x126\n" +
+	"\alook_up\x187 \x01(\v2\x1b.tombola.playlist.v1.LookUpH\x00R\x06lookUpB\x04\n" +
 	"\x02op\":\n" +
 	"\bRestored\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2318,7 +2388,10 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04Note\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +
-	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"?\n" +
+	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"<\n" +
+	"\x06LookUp\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"?\n" +
 	"\x05Abort\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"\x81\x02\n" +
 	"\x05Start\x12\x14\n" +
@@ -2409,7 +2482,7 @@ func file_tombola_playlist_v1_command_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_command_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_tombola_playlist_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Batch)(nil),          // 0: tombola.playlist.v1.Batch
 	(*Command)(nil),        // 1: tombola.playlist.v1.Command
@@ -2422,38 +2495,39 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*Withdraw)(nil),       // 8: tombola.playlist.v1.Withdraw
 	(*Note)(nil),           // 9: tombola.playlist.v1.Note
 	(*Dispute)(nil),        // 10: tombola.playlist.v1.Dispute
-	(*Abort)(nil),          // 11: tombola.playlist.v1.Abort
-	(*Start)(nil),          // 12: tombola.playlist.v1.Start
-	(*Handshake)(nil),      // 13: tombola.playlist.v1.Handshake
-	(*Sender)(nil),         // 14: tombola.playlist.v1.Sender
-	(*Switch)(nil),         // 15: tombola.playlist.v1.Switch
-	(*End)(nil),            // 16: tombola.playlist.v1.End
-	(*Skip)(nil),           // 17: tombola.playlist.v1.Skip
-	(*Leap)(nil),           // 18: tombola.playlist.v1.Leap
-	(*Bar)(nil),            // 19: tombola.playlist.v1.Bar
-	(*Forget)(nil),         // 20: tombola.playlist.v1.Forget
-	(*Collect)(nil),        // 21: tombola.playlist.v1.Collect
-	(*Announce)(nil),       // 22: tombola.playlist.v1.Announce
-	(*Report)(nil),         // 23: tombola.playlist.v1.Report
-	(*Told)(nil),           // 24: tombola.playlist.v1.Told
-	(*Result)(nil),         // 25: tombola.playlist.v1.Result
-	(*Collect_Answer)(nil), // 26: tombola.playlist.v1.Collect.Answer
-	(*Reading)(nil),        // 27: tombola.playlist.v1.Reading
-	(*UploadClaim)(nil),    // 28: tombola.playlist.v1.UploadClaim
-	(*Withdrawal)(nil),     // 29: tombola.playlist.v1.Withdrawal
-	(*UploadPart)(nil),     // 30: tombola.playlist.v1.UploadPart
-	(*Listing)(nil),        // 31: tombola.playlist.v1.Listing
-	(*Part)(nil),           // 32: tombola.playlist.v1.Part
-	(*PartInput)(nil),      // 33: tombola.playlist.v1.PartInput
-	(*Rung)(nil),           // 34: tombola.playlist.v1.Rung
-	(*Access)(nil),         // 35: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 36: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 37: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 38: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 39: tombola.playlist.v1.CommittedParts
+	(*LookUp)(nil),         // 11: tombola.playlist.v1.LookUp
+	(*Abort)(nil),          // 12: tombola.playlist.v1.Abort
+	(*Start)(nil),          // 13: tombola.playlist.v1.Start
+	(*Handshake)(nil),      // 14: tombola.playlist.v1.Handshake
+	(*Sender)(nil),         // 15: tombola.playlist.v1.Sender
+	(*Switch)(nil),         // 16: tombola.playlist.v1.Switch
+	(*End)(nil),            // 17: tombola.playlist.v1.End
+	(*Skip)(nil),           // 18: tombola.playlist.v1.Skip
+	(*Leap)(nil),           // 19: tombola.playlist.v1.Leap
+	(*Bar)(nil),            // 20: tombola.playlist.v1.Bar
+	(*Forget)(nil),         // 21: tombola.playlist.v1.Forget
+	(*Collect)(nil),        // 22: tombola.playlist.v1.Collect
+	(*Announce)(nil),       // 23: tombola.playlist.v1.Announce
+	(*Report)(nil),         // 24: tombola.playlist.v1.Report
+	(*Told)(nil),           // 25: tombola.playlist.v1.Told
+	(*Result)(nil),         // 26: tombola.playlist.v1.Result
+	(*Collect_Answer)(nil), // 27: tombola.playlist.v1.Collect.Answer
+	(*Reading)(nil),        // 28: tombola.playlist.v1.Reading
+	(*UploadClaim)(nil),    // 29: tombola.playlist.v1.UploadClaim
+	(*Withdrawal)(nil),     // 30: tombola.playlist.v1.Withdrawal
+	(*UploadPart)(nil),     // 31: tombola.playlist.v1.UploadPart
+	(*Listing)(nil),        // 32: tombola.playlist.v1.Listing
+	(*Part)(nil),           // 33: tombola.playlist.v1.Part
+	(*PartInput)(nil),      // 34: tombola.playlist.v1.PartInput
+	(*Rung)(nil),           // 35: tombola.playlist.v1.Rung
+	(*Access)(nil),         // 36: tombola.playlist.v1.Access
+	(*Entry)(nil),          // 37: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 38: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 39: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 40: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
-	27, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
+	28, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
 	1,  // 1: tombola.playlist.v1.Batch.commands:type_name -> tombola.playlist.v1.Command
 	2,  // 2: tombola.playlist.v1.Batch.restored:type_name -> tombola.playlist.v1.Restored
 	4,  // 3: tombola.playlist.v1.Command.lease:type_name -> tombola.playlist.v1.Lease
@@ -2461,48 +2535,49 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	6,  // 5: tombola.playlist.v1.Command.decide:type_name -> tombola.playlist.v1.Decide
 	9,  // 6: tombola.playlist.v1.Command.note:type_name -> tombola.playlist.v1.Note
 	10, // 7: tombola.playlist.v1.Command.dispute:type_name -> tombola.playlist.v1.Dispute
-	11, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
-	12, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
-	16, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
-	17, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
-	18, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
-	19, // 13: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
-	20, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
-	21, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
-	22, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
-	23, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
-	24, // 18: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
-	28, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
+	12, // 8: tombola.playlist.v1.Command.abort:type_name -> tombola.playlist.v1.Abort
+	13, // 9: tombola.playlist.v1.Command.start:type_name -> tombola.playlist.v1.Start
+	17, // 10: tombola.playlist.v1.Command.end:type_name -> tombola.playlist.v1.End
+	18, // 11: tombola.playlist.v1.Command.skip:type_name -> tombola.playlist.v1.Skip
+	19, // 12: tombola.playlist.v1.Command.leap:type_name -> tombola.playlist.v1.Leap
+	20, // 13: tombola.playlist.v1.Command.bar:type_name -> tombola.playlist.v1.Bar
+	21, // 14: tombola.playlist.v1.Command.forget:type_name -> tombola.playlist.v1.Forget
+	22, // 15: tombola.playlist.v1.Command.collect:type_name -> tombola.playlist.v1.Collect
+	23, // 16: tombola.playlist.v1.Command.announce:type_name -> tombola.playlist.v1.Announce
+	24, // 17: tombola.playlist.v1.Command.report:type_name -> tombola.playlist.v1.Report
+	25, // 18: tombola.playlist.v1.Command.told:type_name -> tombola.playlist.v1.Told
+	29, // 19: tombola.playlist.v1.Command.upload_claim:type_name -> tombola.playlist.v1.UploadClaim
 	7,  // 20: tombola.playlist.v1.Command.add_part:type_name -> tombola.playlist.v1.AddPart
 	8,  // 21: tombola.playlist.v1.Command.withdraw:type_name -> tombola.playlist.v1.Withdraw
-	29, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	13, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
-	30, // 24: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
-	3,  // 25: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 26: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 27: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
-	31, // 28: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
-	32, // 29: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
-	3,  // 30: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
-	32, // 31: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
-	33, // 32: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
-	3,  // 33: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 34: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
-	3,  // 35: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
-	34, // 36: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
-	14, // 37: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
-	15, // 38: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
-	35, // 39: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	26, // 40: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	36, // 41: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	37, // 42: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	38, // 43: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	39, // 44: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	30, // 22: tombola.playlist.v1.Command.confirm_withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	14, // 23: tombola.playlist.v1.Command.handshake:type_name -> tombola.playlist.v1.Handshake
+	11, // 24: tombola.playlist.v1.Command.look_up:type_name -> tombola.playlist.v1.LookUp
+	31, // 25: tombola.playlist.v1.Segment.part:type_name -> tombola.playlist.v1.UploadPart
+	3,  // 26: tombola.playlist.v1.Lease.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 27: tombola.playlist.v1.Open.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 28: tombola.playlist.v1.Decide.segment:type_name -> tombola.playlist.v1.Segment
+	32, // 29: tombola.playlist.v1.Decide.listing:type_name -> tombola.playlist.v1.Listing
+	33, // 30: tombola.playlist.v1.Decide.parts:type_name -> tombola.playlist.v1.Part
+	3,  // 31: tombola.playlist.v1.AddPart.segment:type_name -> tombola.playlist.v1.Segment
+	33, // 32: tombola.playlist.v1.AddPart.part:type_name -> tombola.playlist.v1.Part
+	34, // 33: tombola.playlist.v1.AddPart.input:type_name -> tombola.playlist.v1.PartInput
+	3,  // 34: tombola.playlist.v1.Note.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 35: tombola.playlist.v1.Dispute.segment:type_name -> tombola.playlist.v1.Segment
+	3,  // 36: tombola.playlist.v1.Abort.segment:type_name -> tombola.playlist.v1.Segment
+	35, // 37: tombola.playlist.v1.Start.ladder:type_name -> tombola.playlist.v1.Rung
+	15, // 38: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
+	16, // 39: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
+	36, // 40: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
+	27, // 41: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	37, // 42: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	38, // 43: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	39, // 44: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	40, // 45: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }
@@ -2535,6 +2610,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 		(*Command_Withdraw)(nil),
 		(*Command_ConfirmWithdrawal)(nil),
 		(*Command_Handshake)(nil),
+		(*Command_LookUp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2542,7 +2618,7 @@ func file_tombola_playlist_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_command_proto_rawDesc), len(file_tombola_playlist_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -518,12 +518,14 @@ func (x *WrongOutput) GetWithdrawal() *Withdrawal {
 
 // UnseenUsage is that of a channel's newest listings, for as long as a leap would remove them unseen.
 type UnseenUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hour          uint32                 `protobuf:"varint,1,opt,name=hour" json:"hour,omitempty"`
-	Ms            uint64                 `protobuf:"varint,2,opt,name=ms" json:"ms,omitempty"`
-	Price         uint64                 `protobuf:"varint,3,opt,name=price" json:"price,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch" json:"epoch,omitempty"`
-	Last          uint64                 `protobuf:"varint,5,opt,name=last" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hour  uint32                 `protobuf:"varint,1,opt,name=hour" json:"hour,omitempty"`
+	Ms    uint64                 `protobuf:"varint,2,opt,name=ms" json:"ms,omitempty"`
+	Price uint64                 `protobuf:"varint,3,opt,name=price" json:"price,omitempty"`
+	Epoch uint64                 `protobuf:"varint,4,opt,name=epoch" json:"epoch,omitempty"`
+	Last  uint64                 `protobuf:"varint,5,opt,name=last" json:"last,omitempty"`
+	// From version 7 on, it has only these.
+	Listings      []*UnseenUsage `protobuf:"bytes,6,rep,name=listings" json:"listings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +593,13 @@ func (x *UnseenUsage) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *UnseenUsage) GetListings() []*UnseenUsage {
+	if x != nil {
+		return x.Listings
+	}
+	return nil
 }
 
 type Slot struct {
@@ -1098,13 +1107,14 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\vWrongOutput\x12?\n" +
 	"\n" +
 	"withdrawal\x18\x01 \x01(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
-	"withdrawalJ\x04\b\x02\x10\x03\"q\n" +
+	"withdrawalJ\x04\b\x02\x10\x03\"\xaf\x01\n" +
 	"\vUnseenUsage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\"\xdd\x04\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x12<\n" +
+	"\blistings\x18\x06 \x03(\v2 .tombola.playlist.v1.UnseenUsageR\blistings\"\xdd\x04\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -1189,16 +1199,17 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	3,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
 	4,  // 14: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
 	16, // 15: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	17, // 16: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	13, // 17: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	18, // 18: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	19, // 19: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	20, // 20: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 16: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	17, // 17: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	13, // 18: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	18, // 19: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	19, // 20: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	20, // 21: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }

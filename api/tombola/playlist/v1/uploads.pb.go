@@ -496,6 +496,7 @@ type UploadRecord struct {
 	Listed    uint32                 `protobuf:"varint,6,opt,name=listed" json:"listed,omitempty"`
 	Gap       bool                   `protobuf:"varint,7,opt,name=gap" json:"gap,omitempty"`
 	Partial   bool                   `protobuf:"varint,8,opt,name=partial" json:"partial,omitempty"`
+	Next      uint64                 `protobuf:"varint,14,opt,name=next" json:"next,omitempty"`
 	// Only an answer has these.
 	AgeMs     uint64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs" json:"age_ms,omitempty"`
 	Pending   bool   `protobuf:"varint,10,opt,name=pending" json:"pending,omitempty"`
@@ -591,6 +592,13 @@ func (x *UploadRecord) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *UploadRecord) GetNext() uint64 {
+	if x != nil {
+		return x.Next
+	}
+	return 0
 }
 
 func (x *UploadRecord) GetAgeMs() uint64 {
@@ -778,7 +786,7 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x123\n" +
 	"\x04file\x18\x03 \x01(\v2\x1f.tombola.playlist.v1.UploadFileR\x04file\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\xe2\x02\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\xf6\x02\n" +
 	"\fUploadRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x123\n" +
@@ -787,7 +795,8 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\x05parts\x18\x05 \x01(\rR\x05parts\x12\x16\n" +
 	"\x06listed\x18\x06 \x01(\rR\x06listed\x12\x10\n" +
 	"\x03gap\x18\a \x01(\bR\x03gap\x12\x18\n" +
-	"\apartial\x18\b \x01(\bR\apartial\x12\x15\n" +
+	"\apartial\x18\b \x01(\bR\apartial\x12\x12\n" +
+	"\x04next\x18\x0e \x01(\x04R\x04next\x12\x15\n" +
 	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\x12\x18\n" +
 	"\apending\x18\n" +
 	" \x01(\bR\apending\x12\x1c\n" +

@@ -1,0 +1,72 @@
+package playlink
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file tells a group of the positions that no gateway has opened, and keeps viewers' reads from overtaking that.
+
+const (
+	// noteEvery spaces the tries of a note, unless its group comes back sooner.
+	noteEvery = 200 * time.Millisecond
+	// A position that a group has not heard of can be overdue from unheardDue after its leader fell silent. One that has lost its followers talks for a second longer.
+	unheardDue = deadlines.Gap - time.Second
+	// notesTake is how long after this gateway the others need to find a group that is back, and to send it their notes.
+	notesTake = time.Second
+)
+
+// Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
+func (c *Client) Note(ctx context.Context, h *proof.Header, part *playlist.UploadPart, end time.Time) error {
+	// If only this gateway was out of touch, the broadcast has ended by now, and a gap would put it on air again.
+	if time.Since(end) >= playlist.Silence {
+		if view, err := c.Read(ctx, h.Channel, nil); err != nil || view.Ended {
+			return err
+		}
+	}
+	cmd, seg := c.aboutNominal(h, part, end)
+	cmd.Op = &pb.Command_Note{Note: &pb.Note{Segment: seg}}
+	_, err := c.call(ctx, cmd)
+	return err
+}
+
+// Hears is InTouch for a channel's group.
+func (c *Client) Hears(channel string) bool { return c.InTouch()[c.Group(channel)] }
+
+// AwaitReturn returns when a call that was unavailable is worth another try. It reports false once the client has stopped.
+func (c *Client) AwaitReturn(channel string) (running bool) {
+	c.group(channel).awaitReturn(noteEvery)
+	return !c.stopped.Load()
+}
+
+// A notesWait is the time after an outage in which a playlist may lack a gap that is due.
+type notesWait struct{ leaderHeard, from, until time.Time }
+
+func (w *notesWait) hearLeader(now time.Time) {
+	if from, until := w.leaderHeard.Add(unheardDue), now.Add(notesTake); !w.leaderHeard.IsZero() && from.Before(until) {
+		w.from, w.until = from, until
+	}
+	w.leaderHeard = now
+}
+
+// readAfterNotes is readTo for a viewer.
+func (g *remote) readAfterNotes(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+	began := time.Now()
+	view, err := g.readTo(ctx, channel, reach)
+	g.mu.Lock()
+	wait := g.notesWait
+	g.mu.Unlock()
+	if err != nil || began.Before(wait.from) || time.Now().After(wait.until) {
+		return view, err
+	}
+	if !pace.Sleep(ctx, time.Until(wait.until)) {
+		return nil, ctx.Err()
+	}
+	return g.readTo(ctx, channel, reach)
+}
