@@ -55,7 +55,7 @@ func (c *checker) review(j *job, standard Standard) bool {
 	}
 	j.disputed = j.disputed || standard == Refereed || docket != nil && docket.Failed(t.output.Receipt.Output)
 	unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
-	lacksCheck := !t.unsampled && (j.spot || !j.confirms(t))
+	lacksCheck := j.listable() == nil
 	inDoubt := j.disputed || t.worker.Banned || lacksCheck || unheard
 	return t.worker.Referee || !inDoubt
 }

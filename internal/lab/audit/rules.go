@@ -94,7 +94,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	remadeOutput:      {"P3", "a sample of real outputs is made again, and plays as its source does"},
 	partSigned:        {"P3", "a part is signed by its worker, for the broadcaster's input"},
 	partCheckAwaited:  {"P3", "a part is not shown before its check, or after failing it"},
-	wrongWithdrawn:    {"P3", "an output that fails a later rerun is withdrawn"},
+	wrongWithdrawn:    {"P3", "an output that fails a later rerun is withdrawn, with its parts"},
 	issuedOnce:        {"P4", "no two tickets overlap"},
 	paidOnce:          {"P4", "a book pays once"},
 	paidToWinner:      {"P4", "only the winning ticket is paid"},
