@@ -36,18 +36,25 @@ func Choose(listing playlist.Listing, choices []string) *playlist.Rendition {
 	return nil
 }
 
-// Kept returns the renditions of a listing that a recording keeps, and the rungs that it gains: those that are wanted, or their
-// stand-ins. If that would leave nothing, as after a change of ladder on air, it keeps all.
+// Kept returns the renditions of a listing that a recording keeps, and the rungs that it gains: those that are wanted, or their stand-ins.
+// It keeps all if that would leave nothing, or no video though some is wanted, as after a change of ladder on air.
 func Kept(listing playlist.Listing, ladder []proof.Profile, wanted []string) ([]playlist.Rendition, []proof.Profile) {
-	var names []string
 	ladder = withRungs(ladder, impliedRungs(listing))
+	wantsVideo := slices.ContainsFunc(wanted, func(name string) bool { return name != proof.AudioRendition })
+	suffices := func(name string) bool { return name != proof.AudioRendition || !wantsVideo }
+	if !slices.ContainsFunc(ladder, func(rung proof.Profile) bool { return slices.Contains(wanted, rung.Name) && suffices(rung.Name) }) {
+		return listing.Renditions, ladder
+	}
+	var names []string
 	for _, name := range wanted {
 		if r := Choose(listing, ChoicesFor(ladder, name)); r != nil {
 			names = append(names, r.Name)
 		}
 	}
-	if isGap := len(listing.Renditions) == 0; len(wanted) == 0 || len(names) == 0 && !isGap {
-		return listing.Renditions, ladder
+	if !slices.ContainsFunc(names, suffices) {
+		for _, r := range listing.Renditions {
+			names = append(names, r.Name)
+		}
 	}
 	names = append(names, wanted...)
 	return slices.DeleteFunc(slices.Clone(listing.Renditions), func(r playlist.Rendition) bool { return !slices.Contains(names, r.Name) }),

@@ -49,3 +49,10 @@ func TestAFeedHasForgottenEntriesForAsLongAsRecordersNeedThem(t *testing.T) {
 	require.Empty(t, l.fedVideo(t, 0))
 	require.Empty(t, l.machine.AppendActive(nil))
 }
+
+func TestAFeedHasNothingFromBeforeARestore(t *testing.T) {
+	l := onAirWithNotices(t)
+	l.keepFor(time.Minute)
+	l.machine.takeUp(Restored{Epoch: 2e12, Founded: 1e12})
+	require.Empty(t, l.fedVideo(t, 0))
+}

@@ -33,7 +33,7 @@ func (m *Machine) leap(ch *channel, broadcast uint64, reached proof.Position, ou
 	m.settle(ch, out)
 	if from := ch.shown.next(); from < to {
 		m.announceLeap(ch, from, to)
-		ch.shown.leap(to)
+		ch.shown.skipTo(to)
 		out.Changed = append(out.Changed, ch.name)
 	}
 	return Result{}
@@ -65,8 +65,15 @@ func (m *Machine) announceLeap(ch *channel, from, to proof.Position) {
 	}
 }
 
-// leap empties the window, whose next entry is then at that position.
+// leap is skipTo for a restore. No feed may have an entry from before it, or recorders would take all the positions between for lost.
 func (s *window) leap(to proof.Position) {
+	if s.skipTo(to); s.forgotten != nil {
+		*s.forgotten = nil
+	}
+}
+
+// skipTo empties the window, whose next entry is then at that position.
+func (s *window) skipTo(to proof.Position) {
 	for _, e := range s.listed() {
 		if e.discontinuity {
 			s.discontinuities++
