@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,10 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/ledger/restore"
+	"github.com/tombola-live/tombola/internal/raft"
 )
 
 // Commit f416694f ran one ledger node, two gateways, workers and a recorder, with a publisher, an RTMP encoder and an uploader.
@@ -72,4 +76,33 @@ func lastingPart(all *pb.InspectResponse) string {
 		part.Operators = append(part.Operators, &pb.Operator{Name: o.Name, Key: o.Key, Withdrawn: o.Withdrawn + o.Unlocking})
 	}
 	return prototext.Format(part)
+}
+
+// Those archives name no channel by its id, and that version's log has no leap.
+func TestALostBranchOfVersion6IsCarriedOverAndPositionsLeap(t *testing.T) {
+	t.Parallel()
+	n := released(t, "f416694f")
+	request := restore.Request{FS: vfs.Default, Network: n.secret.Signer, Paths: []string{n.path("ledger-0/archive"), n.path("lost-archive")}}
+	var stopped *restore.Stopped
+	require.ErrorAs(t, second(restore.Run(request)), &stopped)
+	request.To = stopped.Ends[0].Hash
+	out := must(restore.Run(request))
+	require.Empty(t, slices.Concat(out.Doubtful, out.Keyless))
+
+	open := func(backup []byte) (map[string]*pb.Channel, *playlink.Server) {
+		m, groups, channels := money.New(), playlink.NewServer(n.public), map[string]*pb.Channel{}
+		require.NoError(t, raft.ReplayBackup(backup, n.public.Key, func(int) []raft.Machine { return append([]raft.Machine{m}, groups.Machines()...) }))
+		require.EqualValues(t, 6, m.ActiveVersion())
+		m.EachAccess(func(c *pb.Channel, _ uint64) { channels[c.Name] = c })
+		return channels, groups
+	}
+	had, lostGroups := open(must(os.ReadFile(n.path("backup"))))
+	has, groups := open(out.Backup)
+	require.True(t, proto.Equal(had["early-renewed"], has["early-renewed"]), "the other branch's deletion was of an earlier channel")
+	require.True(t, has["lost-private"].Settings.GetPrivate() && has["lost-renewed"].Settings.GetPrivate() && has["lost-suspended"].Suspended && has["lost-deleted"].Deleted)
+	for _, name := range []string{"evening", "quick", "board"} {
+		_, used := lostGroups.MachineOf(name).Since(name, playlist.Cursor{})
+		_, next := groups.MachineOf(name).Since(name, playlist.Cursor{})
+		require.Greater(t, next.Position, used.Position, name)
+	}
 }

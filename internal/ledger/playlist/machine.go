@@ -188,7 +188,7 @@ func (m *Machine) channel(name string, mayBeNew bool) (*channel, Refusal) {
 	case ch == nil:
 		ch = &channel{name: name, lifetime: firstLifetime}
 		ch.shown.revision, m.channels[name] = firstRevision, ch
-		ch.shown.first, ch.shown.discontinuities = m.restored.floor(), uint64(m.restored.floor())
+		ch.shown.beginAt(m.restored.floor())
 	}
 	return ch, 0
 }

@@ -38,6 +38,15 @@ func (r Restored) usedSince(unixMs uint64) proof.Position {
 // floor is where a channel begins that the group has never heard of.
 func (r Restored) floor() proof.Position { return r.usedSince(r.Founded) }
 
+// discontinuitiesAt is the discontinuity sequence that goes with a leap. After a network's first hours it allows one for each 30 s,
+// since hls.js copies an array of that length at every discontinuity: 45 ms for a million.
+func discontinuitiesAt(p proof.Position) uint64 { return uint64(min(p, 1<<16+p*positionMs/30_000)) }
+
+// beginAt is for a new channel's window.
+func (s *window) beginAt(floor proof.Position) {
+	s.first, s.discontinuities = floor, discontinuitiesAt(floor)
+}
+
 // RestoreEpoch is that of the last restore which the group has leapt past.
 func (m *Machine) RestoreEpoch() uint64 { return m.restored.Epoch }
 
@@ -88,8 +97,10 @@ func (m *Machine) leapPast(ch *channel, r Restored) {
 	// The second is higher for a channel that had run ahead of the floor.
 	to := max(r.floor(), ch.next()+r.usedSince(max(m.date, m.restored.Epoch, r.Founded)))
 	m.loseBroadcast(ch)
-	ch.shown.leap(to)
-	ch.shown.discontinuities, ch.broadcast.Next = uint64(to), to // No position has more than one.
+	if ch.shown.leap(to); ch.shown.forgotten != nil {
+		*ch.shown.forgotten = nil // Recorders would take them for this ledger's.
+	}
+	ch.shown.discontinuities, ch.broadcast.Next = max(ch.shown.discontinuities, discontinuitiesAt(to)), to
 	m.timerHeap.schedule(ch, m.version)
 }
 
@@ -111,5 +122,5 @@ func (m *Machine) mustStartAgain(ch *channel) bool { return ch.broadcast.Number 
 
 // HasJustLeapt reports whether a channel has shown nothing since a restore made it leap.
 func (v *View) HasJustLeapt() bool {
-	return v.First > 0 && v.Discontinuities == uint64(v.First) && len(v.Removed)+len(v.Entries) == 0
+	return v.First > 0 && v.Discontinuities >= discontinuitiesAt(v.First) && len(v.Removed)+len(v.Entries) == 0
 }

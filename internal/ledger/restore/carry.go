@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -39,14 +40,18 @@ type judgedClause struct {
 // carryOver makes what it may of some decisions, in order. It reports only then, since each can change what becomes of the others.
 func carryOver(m *money.Machine, decisions []leftOut) Report {
 	var judged []judgedClause
-	deleted := deletedBy(decisions)
+	deleted, lived := deletedBy(decisions), livingIn(m, decisions)
 	for _, d := range decisions {
 		clauses := money.ClausesOf(d.Decision)
 		if deletion := m.DeletionImpliedBy(d.Decision); deletion != nil && !deleted[channelOf(deletion)] {
 			clauses, deleted[channelOf(deletion)] = append(money.ClausesOf(deletion), clauses...), true
 		}
 		for _, c := range clauses {
-			judged = append(judged, judgedClause{c, carry(m, c, d.objection(c), deleted[channelOf(c.Decision)])})
+			objection, about := d.objection(c), channelOf(c.Decision)
+			if objection == money.Doubtful && !lived[about] {
+				objection = money.NotCarried // It was another channel of the name that was used.
+			}
+			judged = append(judged, judgedClause{c, carry(m, c, objection, deleted[about])})
 		}
 	}
 	return reportOn(m, judged)
@@ -54,16 +59,15 @@ func carryOver(m *money.Machine, decisions []leftOut) Report {
 
 // carry is told whether another left-out decision deletes the clause's channel.
 func carry(m *money.Machine, c money.Clause, objection money.CarryResult, deleted bool) money.CarryResult {
-	subject := m.Presence(c.Decision)
 	makesPrivate := money.CommandOf(c.Decision).GetUpdateChannel().GetSettings().GetPrivate()
 	switch {
-	case objection == money.Doubtful && (subject == money.Present || subject == money.Unidentified):
+	case objection == money.Doubtful:
 		return money.Doubtful
 	case objection == money.Superseded && !m.HasKeyReplacedBy(c.Decision):
 		return money.Superseded
 	case c.Kind == money.Ordinary:
 		return money.NotCarried
-	case makesPrivate && deleted && subject == money.Missing:
+	case makesPrivate && deleted && m.Presence(c.Decision) == money.Missing:
 		return money.Superseded // Or it would wait for the name, and fall on a successor.
 	}
 	return m.Carry(c.Decision)
@@ -94,6 +98,17 @@ func deletedBy(decisions []leftOut) map[channel]bool {
 		}
 	}
 	return deleted
+}
+
+// livingIn returns the channels that some decisions may delete, and that a ledger may have.
+func livingIn(m *money.Machine, decisions []leftOut) map[channel]bool {
+	living := map[channel]bool{}
+	for _, d := range decisions {
+		about := cmp.Or(m.DeletionImpliedBy(d.Decision), d.Decision)
+		subject := m.Presence(about)
+		living[channelOf(about)] = subject == money.Present || subject == money.Unidentified
+	}
+	return living
 }
 
 func reportOn(m *money.Machine, judged []judgedClause) Report {

@@ -7,7 +7,7 @@ Playlist groups come back from an hourly backup. Their positions went back, and 
 ## The decision
 
 Every channel leaps to the network's age at the restore, in tenths of a second. A channel that keeps real time uses a twentieth of that, so the floor is past all that it has used, on any branch, whatever the files know.
-A channel that the backup has above the floor leaps as far as it can have come since the backup. The discontinuity sequence leaps to the same number.
+A channel that the backup has above the floor leaps as far as it can have come since the backup.
 
 The restore epoch is the date, and the money group already keeps that above those of earlier restores. It is now also kept above every date in the files, so a clock that is behind does not lower the floor.
 
@@ -39,6 +39,14 @@ Three more were made from reading, before the first run:
 - A channel that went on air after the backup would be ended, or unknown. The archive names those, and `restore` opens their playlists.
 - A sender of the lost ledger is told that it is too far ahead, at which it starts a new broadcast. It used to be fenced if its broadcast was newer than the backup.
 
+## A wrong guess
+
+The discontinuity sequence first leapt to the same number as the positions. Every test passed, since their networks are seconds old. With the founding set back by two years, the page with all four players hung, and would have for every later viewer.
+hls.js keeps an array by discontinuity number, and copies it at each one: 0.15 s at 3.2 million, 1.1 s at 32 million and 18.7 s at 630 million, in Node. A media sequence of 630 million troubled no player.
+So that sequence follows the positions up to 65,536, and then grows by one for each 30 s of age: a million a year.
+
 ## What it cannot do
+
+In a network that is more than two hours old, the discontinuity sequence can fall for a channel that has had more than one for each 30 s since the last restore.
 
 A sender that claims over ten positions a second, on average since the last restore, gets ahead of the floor. Only a publisher that lies about outages can, and only on its own channel. If it does so after the backup, its positions go back.
