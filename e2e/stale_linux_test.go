@@ -63,6 +63,10 @@ func TestAListingThatWaitsWhileItsMakerIsConvictedDoesNotCommit(t *testing.T) {
 	referee := identity.Issue(secret.Signer, proof.RoleReferee, "second")
 	ledger := client.New(n.Network, referee)
 	defer ledger.Close()
+	signer, err := identity.Load(maker.KeyFile())
+	require.NoError(t, err)
+	receipt.Output[0]++ // A conviction for the listed output would withdraw that.
+	signer.Sign(n.Network.Key, &receipt)
 	verdict := proof.Receipt{Job: receipt.Job, Worker: referee.Key()}
 	referee.Sign(n.Network.Key, &verdict)
 

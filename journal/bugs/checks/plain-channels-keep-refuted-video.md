@@ -10,4 +10,4 @@ Of the gateways, only one that has carried the channel commits it, so the ledger
 **Tests.** `TestAChannelWithoutPartsTakesAVerdictOnWhatItMayHaveListed`, and `TestAVerdictInAnOutageWithdrawsAPlainChannelsVideoAtOnceAndThenFromItsRecording`.
 
 **Cost.** 12 bytes for each listed rendition, in the log, in views and in recordings. A verdict on a position that is undecided or forgotten costs a commit, and has recorders read that channel's clips.
-What earlier releases listed has no ID, and cannot be withdrawn.
+What earlier releases listed has no ID, and cannot be withdrawn. To overturn a conviction does not bring its video back.
