@@ -91,9 +91,14 @@ func (g Gate) withoutToken(ctx context.Context, channel string) error {
 		view, err := g.tryCurrent(ctx, channel)
 		shared, own := g.MoneyOutage()
 		switch {
+		case err == nil && view == nil && access.Private && !access.Fresh: // Only the money group can say whether it still is.
+			if access, err = g.refreshed(ctx, channel); err != nil {
+				return err
+			}
+			return judgeWithoutToken(access, nil)
 		case err == nil:
 			return judgeWithoutToken(access, view)
-		case access.Private:
+		case access.Private && (access.Fresh || shared):
 			return viewers.ErrNoToken
 		case access.Deleted, own:
 			return errBehind

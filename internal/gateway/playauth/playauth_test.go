@@ -75,6 +75,9 @@ func (l *ledger) gate(t *testing.T) Gate {
 		if l.noPlaylist {
 			return nil, viewers.ErrNotCurrent
 		}
+		if l.deleted {
+			return nil, nil
+		}
 		return &playlist.View{Access: l.access}, nil
 	}
 	gate := Gate{
@@ -111,6 +114,20 @@ func TestAStaleCopyLetsNobodyInWithoutATokenUnlessNoGatewayHasTheLedger(t *testi
 		l.change(func() { l.cutOff = true })
 		time.Sleep(time.Minute)
 		require.Equal(t, errBehind, ask(), "it has seen the deletion")
+	})
+}
+
+func TestAStaleCopyDoesNotCallADeletedChannelPrivate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{private: true}
+		gate := l.gate(t)
+		time.Sleep(time.Second)
+		l.restrict(func() { l.cutOff, l.deleted = true, true })
+		time.Sleep(registry.MaxAge)
+		for _, l.noPlaylist = range []bool{false, true} {
+			_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, "")
+			require.Equal(t, errBehind, err)
+		}
 	})
 }
 

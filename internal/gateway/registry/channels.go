@@ -17,6 +17,8 @@ const (
 	mostSending, mostAsked = 32 << 10, 16 << 10
 	// A sender shows its key with each segment, so one that has not for this long has gone.
 	goneAfter = 20 * time.Second
+	// existenceLimit leaves a viewer time to be served without the ledger, if that is silent.
+	existenceLimit = time.Second
 )
 
 // A shelf has every channel of the network for as long as they fit. Past that it drops the idle ones that it has had longest,
@@ -96,6 +98,8 @@ func (d *Registry) MayExist(ctx context.Context, name string) bool {
 		return true
 	}
 	defer d.Want(name)()
+	ctx, cancel := context.WithTimeout(ctx, existenceLimit)
+	defer cancel()
 	confirmed := d.Confirm(ctx) // It may be moments old, and already showing at another gateway.
 	return !confirmed || d.Channel(name) != nil || !d.Knows(name)
 }

@@ -33,10 +33,14 @@ For a viewer with no token, a gateway goes by:
 The third keeps listed segments playing through an outage of the whole ledger, as P9 asks. It can give an old answer, if the change returned while this gateway was paused, or cut off together with all that it still hears, and none of them has reached the ledger since. No gateway can tell that from a plain outage.
 The first try also refused when some gateways fell silent together with the ledger, as encoders are sent away then. `TestEveryGatewayServesAListedSegmentWhileTheLedgerIsFrozen` failed, rightly: one gateway's death during an outage looks just the same.
 
+Five runs of each test showed two more faults. A stale copy that said private gave 403 for a channel that had since been deleted, so it now asks the money group, or answers 503.
+And a request for a channel that was a moment old could wait 5 s for a frozen ledger before these steps began, which left no time for them. That wait is now a second.
+
 Revoking a signing key does not wait. Tokens are judged against the playlist, so it need not, and a customer may revoke a thousand in a burst.
 
 ## What it costs
 
-- Deleting or suspending a channel, making it private, a new stream key, and a change of checks, caps, low latency or the rate cap each take up to about 270 ms more: one period of reads, and one more read. They take 5 s if a gateway has just died or cannot be reached, or in the first seconds of a leader while one is down.
+- These calls wait for one period of reads at most, and one more read: deleting or suspending a channel, making it private, a new stream key, retiring an engine, and a change of checks, caps, low latency or the rate cap.
+  40 deletions through the API, with three gateways on four busy cores, took a median of 173 ms and at most 295. The last release took 30 and 32. One just after a gateway was killed took 4,985 ms, and 30 before.
 - A gateway that alone is cut off from the whole ledger answers 503 for public segments after 5 s, where it used to serve those that it had seen listed.
 - A virtual machine that is frozen with its monotonic clock wakes with a copy that it takes for fresh, until its next read. Bans have the same limit.
