@@ -34,11 +34,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
 - [Holding parts, so that the playlist does not show the sample](decisions/checks/holding-parts.md)
+- [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
+- [A simulation of cheats against the scheduler](decisions/checks/simulated-cheats.md)
 - [What the structural check leaves to a worker](decisions/checks/structural-check.md)
 - [Proving that honest runs cannot differ](decisions/checks/undefined-pixels.md)
 - [A verdict acts at once](decisions/checks/verdicts.md) *(replaced in part)*
+- [Where checks fall short of the brief, and why that stays](decisions/checks/what-checks-cannot-promise.md)
 
 ### Gateways
 
@@ -80,6 +83,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A standby's own process decides, from reports that the ledger does not log](decisions/ingest/standby-encoder.md)
 - [Sending a segment before its end is known](decisions/ingest/streaming-segmenter.md) *(replaced in part)*
 - [Stalls, backlogs and rival encoders](decisions/ingest/takeovers-and-backlogs.md)
+- [A gateway tells the group of a position, whether or not it can work on it](decisions/ingest/telling-apart-from-working.md)
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
 
@@ -99,6 +103,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ledger
 
 - [One active version for the whole network](decisions/ledger/active-version.md)
+- [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
 - [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
@@ -113,6 +118,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Playlist commands and snapshots as protobuf](decisions/ledger/playlist-protobuf.md)
 - [Playlists: current reads, and how much to batch](decisions/ledger/playlist-reads.md) *(replaced in part)*
 - [Playlists: order and the 6 s rule without wall clocks](decisions/ledger/playlists.md)
+- [Positions after a restore](decisions/ledger/positions-after-a-restore.md)
 - [What the playlist group must know, so that no gateway has to stay alive](decisions/ledger/positions.md)
 - [A full ledger's recovery from an outage](decisions/ledger/recovery-from-overload.md)
 - [Restore by replaying the log](decisions/ledger/restore-by-replay.md)
@@ -157,25 +163,30 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Payments
 
 - [Acknowledged cancels](decisions/payments/acknowledged-cancels.md)
+- [The ledger keeps what a dry account owes its workers](decisions/payments/arrears.md)
 - [Paying for a source that does not decode](decisions/payments/damaged-sources.md)
 - [Charge for what was listed, and let a fund repay the rest](decisions/payments/fund.md)
 - [A draw that comes before its voids](decisions/payments/late-voids.md)
 - [A win that needs neither its worker nor its gateway](decisions/payments/lodged-tickets.md)
 - [What an operator can check](decisions/payments/operators-records.md)
-- [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md)
+- [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md) *(replaced in part)*
 - [Prices by CPU, and sources that are refused](decisions/payments/prices.md)
 - [How a worker keeps its tickets](decisions/payments/ticket-log.md)
 - [Books of tickets, with exactly one winner](decisions/payments/tickets.md)
 - [Results that wait unread](decisions/payments/unread-results.md) *(replaced)*
 - [Counting usage where positions are decided](decisions/payments/usage.md)
+- [What payments cannot promise](decisions/payments/what-payments-cannot-promise.md)
 
 ### Recording
 
+- [The store's answers are checked against an ID that the ledger keeps](decisions/recording/checked-store.md)
 - [A clip is a recording of copied segments](decisions/recording/clips.md)
+- [One rule for each question about a recording's contents](decisions/recording/contents.md)
 - [Two recorders spool a segment only once it is overdue](decisions/recording/custody.md)
 - [Recorders follow a ledger follower](decisions/recording/feed-from-a-follower.md)
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
 - [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
+- [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
@@ -221,6 +232,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Whom the console blames](decisions/staff/status-blame.md)
 - [What a customer's token may do](decisions/staff/tenants.md)
 - [Delivering events](decisions/staff/webhook-delivery.md)
+- [Who judges a revoked key](decisions/staff/who-judges-a-revoked-key.md)
 
 ### Tests and docs
 
@@ -252,9 +264,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Viewers
 
 - [The shipped cache](decisions/viewers/cache-configuration.md)
+- [A change that takes something away waits for the gateways](decisions/viewers/changes-wait-for-gateways.md)
 - [One element for the watch page, the frame and a platform's own pages](decisions/viewers/embedding.md)
 - [Measuring the delay from a camera to a screen](decisions/viewers/glass-to-glass.md)
 - [Low-latency playlists](decisions/viewers/low-latency-playlists.md)
+- [One part target for a broadcast](decisions/viewers/part-target.md)
 - [One loop fetches the player's video](decisions/viewers/player-feed.md)
 - [How our player plays parts](decisions/viewers/player-parts.md)
 - [The player finds its way in a recording by the signed manifest](decisions/viewers/player-recordings.md)
@@ -272,37 +286,50 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Disputes were not filed with a ledger node that had been added](bugs/checks/added-node-gets-no-disputes.md)
 - [Two workers that overstated their speed got a channel's jobs and all their checks](bugs/checks/boasting-pair-captures-checks.md)
 - [An unfinished check was forgotten while the referee was busy](bugs/checks/busy-referee-drops-doubts.md)
+- [Caches kept withdrawn video](bugs/checks/caches-keep-withdrawn-video.md)
 - [A second referee could bar an output that the first had cleared](bugs/checks/cleared-then-rejected.md)
+- [Clips kept withdrawn video](bugs/checks/clips-keep-withdrawn-video.md)
 - [A source whose colour changed convicted nobody](bugs/checks/colour-change-convicts-nobody.md)
 - [An open dispute was lost if every ledger node was replaced](bugs/checks/dispute-lost-with-every-node.md)
 - [A large dispute never reached a referee](bugs/checks/dispute-starves.md)
+- [An output was listed first, and checked afterwards](bugs/checks/doubted-output-is-listed.md)
 - [Doubts took a referee from live checks, and each gap made another doubt](bugs/checks/doubts-starve-checks.md)
 - [A dispute was lost with its gateway, or after 30 s](bugs/checks/evidence-lost.md)
 - [A ledger node that was replaced got no evidence](bugs/checks/evidence-not-copied.md)
 - [Bytes that failed at one gateway were listed by another, after a ledger outage](bugs/checks/failed-bytes-at-another-gateway.md)
 - [A gateway listed the bytes that it had seen fail, when they were sent again](bugs/checks/failed-bytes-listed-on-retry.md)
 - [A failed check that only a cut-off node has](bugs/checks/failed-check-on-a-cut-off-node.md)
+- [ffmpeg ran unconfined beside a key, with only a warning](bugs/checks/ffmpeg-runs-unconfined-behind-a-warning.md)
 - [A referee's finding was lost if the nodes restarted during a ledger outage](bugs/checks/finding-lost-in-restart.md)
+- [A lone cheat's video was listed just after every job was to be checked](bugs/checks/full-checks-miss-the-next-segment.md)
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
+- [Gateways served video that they knew to be wrong](bugs/checks/gateways-serve-withdrawn-video.md)
 - [Wrong video is only half withdrawn if its gateway dies](bugs/checks/half-withdrawn-video.md)
 - [Disputes without evidence had honest work bought twice for a day](bugs/checks/honest-accused-for-a-day.md)
 - [A referee's killed ffmpeg counted as damage, and freed the cheat](bugs/checks/killed-search-frees-cheat.md)
 - [Four leads in checks, from reading](bugs/checks/leads-in-checks.md)
 - [A listing committed after its own check had failed](bugs/checks/listing-commits-after-finding.md)
+- [The longest way of a ban took over 10 s](bugs/checks/longest-way-of-a-ban.md)
+- [The MP4 of a clip with nothing left got 503 for good](bugs/checks/mp4-of-a-withdrawn-clip-gets-503.md)
 - [Two nodes that lacked disputes vouched for each other](bugs/checks/new-node-serves-without-disputes.md)
 - [An open group of H.264 with zeros convicted nobody](bugs/checks/open-group-convicts-nobody.md)
+- [A restart of the ledger lost a conviction's evidence](bugs/checks/outage-loses-a-convictions-evidence.md)
 - [A gateway that restarted a day later deleted its unfiled disputes](bugs/checks/outbox-dropped-by-wrong-clock.md)
+- [Nothing could withdraw video from a channel without parts](bugs/checks/plain-channels-keep-refuted-video.md)
 - [A publisher's word could waive a check](bugs/checks/publishers-word-waives-check.md)
 - [A referee whose disk stalled banned nobody](bugs/checks/referee-disk-delays-ban.md)
 - [The referee's unit did not find the recommended ffmpeg](bugs/checks/referee-unit-lacks-path.md)
 - [Replacing ledger nodes over a slow link lost the evidence of convictions](bugs/checks/remove-loses-conviction-evidence.md)
 - [A node could be removed while another was copying its disputes](bugs/checks/remove-while-disputes-copy.md)
+- [A restore lost a verdict, and a recording kept the wrong video](bugs/checks/restore-loses-a-verdict.md)
 - [A ruling that was filed again could miss the one node that lacked it](bugs/checks/ruling-filed-again-to-a-majority.md)
 - [A referee whose engine failed turned good segments into gaps](bugs/checks/sick-referee-makes-gaps.md)
+- [The signer of refuted parts was never accused](bugs/checks/signer-of-refuted-parts-goes-free.md)
 - [A rendition that two operators had made was paid for and left out](bugs/checks/silent-referee-loses-checked-rendition.md)
 - [Evidence that was slow to upload blocked every later dispute](bugs/checks/slow-evidence-blocks-filings.md)
 - [Some sound sources convicted nobody](bugs/checks/sound-sources-convict-nobody.md)
 - [A task could reach a worker over 10 s after its ban](bugs/checks/task-arrives-after-ban.md)
+- [Three suspicions about checks, tried on real processes](bugs/checks/three-suspicions-tried.md)
 - [Work that nobody could check was bought, and became gaps](bugs/checks/uncheckable-work-is-bought.md)
 - [Evidence that was not yet filed lay outside `memory_mb`](bugs/checks/unfiled-evidence-outside-memory.md)
 - [An unfinished check was forgotten after 30 s without a referee](bugs/checks/unfinished-check-frees-cheat.md)
@@ -311,15 +338,23 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Ingest
 
+- [A backup that sent in bursts never went on air](bugs/ingest/backup-in-bursts-never-goes-on-air.md)
+- [A backup threw off a healthy publisher or uploader](bugs/ingest/backup-throws-off-a-healthy-sender.md)
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
 - [A dead connection took the channel from the live one](bugs/ingest/dead-connection-takes-channel.md)
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
+- [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
+- [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
+- [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
 - [An encoder with a rotated key threw the new one off](bugs/ingest/old-key-fences-new-encoder.md)
+- [An old start that was repeated began a second broadcast](bugs/ingest/old-nonce-starts-again.md)
+- [A gateway forgot positions that it had to report](bugs/ingest/older-note-cancels-a-newer.md)
 - [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
 - [A gateway that woke from a pause dropped its encoders as idle](bugs/ingest/pause-drops-encoders.md)
+- [The playlist closed though a backup waited](bugs/ingest/playlist-closes-though-a-backup-waits.md)
 - [A cut-off gateway's last segments got no gap](bugs/ingest/positions-of-a-cut-off-gateway.md)
 - [After one dip, a publisher flooded its own uplink for good](bugs/ingest/publisher-floods-own-uplink.md)
 - [A publisher did not say why it could not start](bugs/ingest/publisher-hides-why-start-failed.md)
@@ -329,12 +364,17 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
+- [A refused push fixed the ladder of a broadcast that had not begun](bugs/ingest/refused-push-fixes-a-ladder.md)
+- [The repeat of a listed segment was refused for funds](bugs/ingest/repeated-push-is-refused.md)
+- [A recording of a standby's encrypted SRT took the channel](bugs/ingest/replayed-standby-takes-channel.md)
 - [A broadcast that started again skipped segments](bugs/ingest/restart-skips-segments.md)
+- [A returning primary was signed over 30 s in the past](bugs/ingest/returning-primary-has-old-dates.md)
 - [The first segment after funds return is lost in an old gap](bugs/ingest/reused-position-had-become-a-gap.md)
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
 - [Who may take a channel](bugs/ingest/senders.md)
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
+- [A standby's segments were listed 8.5 s after ingest](bugs/ingest/spares-listed-late.md)
 - [A channel named `m` could not take encrypted SRT](bugs/ingest/srt-channel-named-m.md)
 - [A draining gateway threw away SRT video that it had acknowledged](bugs/ingest/srt-drain-drops-acknowledged.md)
 - [An SRT caller that was held up as it finished left its playlist open](bugs/ingest/srt-finish-taken-for-timeout.md)
@@ -344,7 +384,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An SRT caller that timed out closed its playlist](bugs/ingest/srt-timeout-taken-for-finish.md)
 - [A woken gateway started a broadcast from a closed RTMP connection](bugs/ingest/stale-rtmp.md)
 - [A woken gateway started a broadcast from a dead SRT connection](bugs/ingest/stale-srt.md)
+- [A standby had no limit on speed](bugs/ingest/standby-has-no-limit-on-speed.md)
+- [A standby was previewed only once](bugs/ingest/standby-previewed-once.md)
+- [A standby that had missed one answer never went on air](bugs/ingest/standby-that-missed-an-answer.md)
 - [A stream whose start waited for the ledger was listed up to 12 s late](bugs/ingest/start-in-outage-lists-late.md)
+- [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
+- [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
 
 ### Ledger
 
@@ -358,6 +403,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
 - [Gaps came after their 6 s](bugs/ledger/late-gaps.md)
 - [A leader whose link was full kept the lead](bugs/ledger/leader-on-a-full-link.md)
+- [A publisher could erase its usage with a leap](bugs/ledger/leap-erases-usage.md)
 - [A gateway with two links to a leader was taken for gone](bugs/ledger/live-gateway-taken-for-gone.md)
 - [A head could have thousands of lines on the ledger's port, the link's and the console's](bugs/ledger/long-heads-on-node-ports.md)
 - [After an outage of over 256 s, the lost segments had no gaps](bugs/ledger/long-outage-has-no-gaps.md)
@@ -366,6 +412,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
+- [After an outage, a read overtook another gateway's note](bugs/ledger/read-overtakes-another-gateways-note.md)
 - [Moving every ledger node took the network down](bugs/ledger/replace-all-ledger-nodes.md)
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
 - [A leader whose log was not read stopped the network](bugs/ledger/stalled-log-stops-network.md)
@@ -398,6 +445,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Payments
 
+- [The fund paid out more than an account's deposit and reserve](bugs/payments/advance-with-no-pledge.md)
 - [Books were paid out without their voids](bugs/payments/books-drawn-without-voids.md)
 - [Renditions were bought again on a host that took CPU away](bugs/payments/bought-again-on-a-busy-host.md)
 - [A gateway that was cut off from its peers bought segments that others then bought again](bugs/payments/bought-twice-after-a-cut.md)
@@ -407,10 +455,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that was sent again to the same gateway was paid for nearly twice](bugs/payments/bought-twice-after-a-reset.md)
 - [A starved worker finished jobs that had long been cancelled](bugs/payments/cancel-unread-behind-trailer.md)
 - [Accounts bore more than their price among cheats](bugs/payments/cheats-raise-a-bill.md)
+- [A checked job was bought again and again at its account's cost](bugs/payments/checked-job-is-bought-again-and-again.md)
 - [A convict got no ticket for a result that it had earned](bugs/payments/convicts-debts-lapse.md)
 - [A worker was paid for copies of outputs that were already listed](bugs/payments/copy-of-listed-output-is-paid.md)
 - [A result that crossed its cancel was paid, and never used](bugs/payments/crossed-result.md)
+- [A gateway's death charged an account for a worker that made nothing](bugs/payments/dead-gateway-charges-for-a-stalled-worker.md)
+- [A dead gateway's refunds took up to 30 minutes](bugs/payments/dead-gateways-refund-comes-late.md)
 - [An account's last segment was taken, worked on unpaid, and became a gap](bugs/payments/dry-account-gets-gap.md)
+- [The fund kept a cheat's bond for prizes that it never repaid](bugs/payments/fund-keeps-the-bond-share-of-a-denied-refund.md)
 - [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md) *(replaced in part)*
 - [Jobs started up to 4 s after a suspension](bugs/payments/jobs-after-a-suspension.md)
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)
@@ -419,10 +471,16 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
 - [A worker raised its rate in mid-job, and was paid twenty times the cap](bugs/payments/rate-raised-in-mid-job.md)
 - [A result that was handed in late could be paid twice](bugs/payments/recalled-result-paid-twice.md)
+- [Usage priced a refereed job at the default rate](bugs/payments/refereed-job-has-the-default-price.md)
+- [A deposit's refund went to the reserve](bugs/payments/refund-goes-to-the-wrong-balance.md)
 - [An account with uneven frames was refused with 40% of its deposit unspent](bugs/payments/refused-with-third-unspent.md)
+- [An approval that another admin repeated paid twice](bugs/payments/repeated-approval-pays-twice.md)
+- [A report whose answer was lost dropped a worker's pay](bugs/payments/repeated-report-drops-a-debt.md)
 - [The reserve paid for new segments](bugs/payments/reserve-pays-for-segments.md)
+- [A result that followed a refused proposal went unpaid](bugs/payments/result-after-a-refused-proposal.md)
 - [A result for a gap went unpaid when the ledger was slow](bugs/payments/result-for-a-gap.md)
 - [Two kinds of result were never handed in on the next link](bugs/payments/result-not-handed-in.md)
+- [A worker seemed to count a result twice](bugs/payments/result-seemed-to-count-twice.md)
 - [A punctual sender is charged for a gap in overload](bugs/payments/sender-charged-in-overload.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
 - [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
@@ -431,42 +489,81 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
 - [A gateway that stopped cleanly left a vanished worker's tickets standing](bugs/payments/stop-leaves-tickets.md)
+- [A task reaches its worker after its position is shown](bugs/payments/task-arrives-after-its-position-is-shown.md)
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
 - [After a ledger outage, workers declined good tickets](bugs/payments/workers-decline-after-outage.md)
 
 ### Recording
 
+- [Recorders took a bare mount point for their store](bugs/recording/bare-mount-point.md)
+- [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
+- [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
+- [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
+- [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
+- [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
+- [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
+- [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
+- [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)
+- [Nothing could be deleted from a full store](bugs/recording/full-store.md)
+- [Gateways went on using revoked recorders](bugs/recording/gateways-use-revoked-recorders.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
+- [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
+- [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
+- [A loss got no gap if no recorder ran for over an hour](bugs/recording/loss-with-no-gap.md)
+- [Clips were refused, lost their sync, or had pictures out of order](bugs/recording/mp4-had-its-own-idea-of-media.md)
+- [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
+- [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
+- [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
 - [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
+- [Segments were gone before a late recorder asked](bugs/recording/recorders-late-for-a-segment.md)
+- [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
+- [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
+- [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
+- [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
+- [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
+- [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
+- [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
 
 ### Restores
 
 - [An account that was deleted in a restore's pause got its money back, and stayed deleted](bugs/restores/account-deleted-in-pause.md)
 - [A bond was paid out twice](bugs/restores/bond-paid-twice.md) *(replaced)*
 - [A restore gave a publisher's broadcast number to another encoder](bugs/restores/broadcast-numbers-after-restore.md)
+- [A channel that was entered again lost its recordings](bugs/restores/channel-entered-again-loses-recordings.md)
 - [A conviction was announced again after a restore](bugs/restores/conviction-announced-again.md)
 - [A customer with no money filled every node's change log](bugs/restores/customer-fills-change-log.md)
 - [A deleted channel came back with its key](bugs/restores/deleted-channel-comes-back.md)
 - [A payout whose withdrawal was lost swallowed a later one](bugs/restores/early-payout-swallows-later-withdrawal.md) *(replaced)*
+- [An emptied archive confirmed what it could not restore](bugs/restores/emptied-archive-confirms.md)
 - [An empty node brought the ledger from before a restore back to life](bugs/restores/empty-node-revives-old-history.md)
+- [What staff were told to enter again undid later decisions](bugs/restores/entering-again-undoes-later-decisions.md)
 - [Events through a restore](bugs/restores/events-through-restore.md)
 - [A lost ledger's fast clock makes a redo take a restore for undone (open)](bugs/restores/fast-clock-undoes-restore.md) *(replaced)*
+- [An upgrade was finalized past a referee that was down](bugs/restores/finalize-passes-absent-nodes.md)
+- [A former owner's replaced keys worked again](bugs/restores/former-owners-keys-come-back.md)
 - [A full disk dropped lines of the change log](bugs/restores/full-disk-drops-change-lines.md) *(replaced)*
 - [A redo with a fuller log cannot bring back an overturned conviction](bugs/restores/fuller-log-loses-conviction.md) *(replaced)*
 - [A redo with a fuller log leaves deposit in the reserve](bugs/restores/fuller-log-mixes-deposit-and-reserve.md) *(replaced)*
+- [A withdrawal from the fund came back after a hole](bugs/restores/fund-withdrawal-comes-back.md)
+- [Gateways served the lost ledger's playlists](bugs/restores/gateways-serve-lost-playlists.md)
 - [A hung change log kept a node from stopping](bugs/restores/hung-change-log-blocks-stop.md)
 - [A hung change log holds up the money group's snapshots (open)](bugs/restores/hung-change-log-holds-snapshots.md) *(replaced)*
+- [A restore announced listed segments as gaps](bugs/restores/listed-segments-announced-as-gaps.md)
 - [A second restore redid what the first release had closed](bugs/restores/older-backup-revives-what-release-closed.md) *(replaced)*
 - [A redone overturn also pardoned a later verdict](bugs/restores/overturn-pardons-later-verdict.md) *(replaced)*
 - [An owner escaped staff's limits while the ledger was paused](bugs/restores/owner-escapes-cap-in-pause.md)
 - [A restore's pause used up the time to convict a retired worker](bugs/restores/pause-uses-up-unlock-period.md)
 - [A paused ledger let encoders on air, with only gaps](bugs/restores/paused-ledger-admits-broadcasts.md)
 - [After a restore, an open player waited for positions to catch up](bugs/restores/player-after-restore.md)
+- [A restore used positions again](bugs/restores/positions-go-back.md)
+- [A deleted public channel stayed in place of its private successor](bugs/restores/public-channel-in-place-of-successor.md)
+- [Stale archives drew public seeds again](bugs/restores/public-seeds-drawn-again.md)
 - [A publisher stayed off air after a restore](bugs/restores/publisher-through-restore.md)
+- [Recorders took a restore's leap for lost segments](bugs/restores/recorders-walk-the-leap.md)
 - [A redo that forgets nothing](bugs/restores/redo-forgets.md) *(replaced)*
 - [A redo gave one customer's money to another of the same name](bugs/restores/redo-funds-a-namesake.md) *(replaced)*
 - [A second redo hid a short withdrawal](bugs/restores/redo-hides-short.md) *(replaced)*
@@ -477,16 +574,24 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The change log was not where staff would look for it](bugs/restores/relative-change-log.md)
 - [A release went ahead after a redo that had failed](bugs/restores/release-without-redo.md) *(replaced)*
 - [`redo --reopen` took one withdrawal twice](bugs/restores/reopen-takes-withdrawal-twice.md) *(replaced)*
+- [A replaced key came back when three branches met](bugs/restores/replaced-key-comes-back-across-branches.md)
 - [The guide to replacing a node threw its change log away](bugs/restores/replaced-node-takes-change-log.md) *(replaced)*
+- [A node that kept restarting erased its archive](bugs/restores/restarts-erase-backups.md)
+- [A restore dropped what it listed as carried over](bugs/restores/restore-drops-what-it-carried.md)
 - [A restored ledger forfeited a bond that staff had given back](bugs/restores/restore-forfeits-overturned-bond.md)
 - [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md) *(replaced)*
+- [A restore lost the events that were waiting](bugs/restores/restore-loses-waiting-events.md)
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
 - [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*
 - [A node that missed a restore joined it, and the ledger split](bugs/restores/restore-splits-ledger.md)
+- [Last time's restored backup started a ledger that was not paused](bugs/restores/restored-backup-loaded-again.md)
+- [Retention erased video before the release](bugs/restores/retention-erases-before-release.md)
+- [A retired worker came back after a hole](bugs/restores/retired-worker-comes-back.md)
 - [After an upgrade was tried twice, no change was logged](bugs/restores/rollback-silences-change-log.md) *(replaced)*
 - [A redo made the changes of an upgrade that staff had gone back from](bugs/restores/rollback-then-restore.md) *(replaced)*
 - [Gateways, workers and consoles kept what a restored ledger had forgotten](bugs/restores/running-through-a-restore.md)
 - [A hung change log on the leader stopped the network](bugs/restores/second-disk-stops-network.md)
+- [A second restore erased a living channel's recordings](bugs/restores/second-restore-erases-recordings.md)
 - [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md) *(replaced)*
 - [A woken gateway listed uploads a second time](bugs/restores/stale-uploads-reopen.md)
 - [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
@@ -494,6 +599,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)
 - [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md) *(replaced)*
+- [Withdrawals that waited through an upgrade lost their ids](bugs/restores/waiting-withdrawals-lose-ids.md)
 - [After a way back, a redo made nothing and found no problem](bugs/restores/way-back-forgets.md)
 - [A win was paid out twice](bugs/restores/win-paid-twice.md) *(replaced)*
 - [One wrong clock at a restore made a later restore drop changes](bugs/restores/wrong-clock-at-restore.md) *(replaced)*
@@ -513,7 +619,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A call that had timed out was made after its repeat](bugs/staff/api-call-lands-after-its-repeat.md)
 - [Five odd inputs got the wrong answer from the API](bugs/staff/api-odd-input.md)
+- [An API token was not judged again after a wait](bugs/staff/api-token-outlives-its-revocation-in-a-wait.md)
 - [Deleted channels counted for ever, and idle ones lay outside `memory_mb`](bugs/staff/channels-are-kept-for-ever.md)
+- [A console answered for up to 4 s after its key was revoked](bugs/staff/console-answers-after-its-revocation.md)
 - [The console's false sentences](bugs/staff/console-false-sentences.md)
 - [The console named the wrong account as running dry](bugs/staff/console-prices-by-a-guess.md)
 - [A customer that kept changing its channel kept staff from suspending it](bugs/staff/customer-holds-off-suspension.md)
@@ -527,18 +635,28 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Gaps made no event, and other events died with a gateway](bugs/staff/gap-without-event.md)
 - [A gateway's pause was put down to its encoders](bugs/staff/gateway-pause-blamed-on-encoders.md)
 - [A follower with a hung disk fired no alert](bugs/staff/hung-follower-fires-no-alert.md)
+- [An id from a Windows file funded an invoice again](bugs/staff/id-from-a-windows-file-funds-again.md)
+- [An idle worker blamed its own link for the ledger's outage](bugs/staff/idle-worker-blames-its-link.md)
+- [A customer's changes of signing keys were not paced](bugs/staff/key-changes-are-not-paced.md)
 - ["Lasts" counted money that was spent](bugs/staff/lasts-counts-spent-escrow.md)
 - [Leads from the tests of clients](bugs/staff/leads-in-clients.md)
 - [Long runs of gaps held up other channels' gap events](bugs/staff/leaps-starve-gap-events.md)
 - [A pause of the ledger was put down to workers](bugs/staff/ledger-wait-booked-as-compute.md)
+- [An account's limits missed the channels that staff created](bugs/staff/limits-miss-staffs-channels.md)
+- [`network keys` forgot admins at a restart](bugs/staff/network-keys-forgets-admins.md)
+- [A null account made a token for every account](bugs/staff/null-makes-a-token-for-everyone.md)
+- [A node on an old disk gave private video to a revoked key](bugs/staff/old-disk-gives-video-to-a-revoked-key.md)
 - [A deleted name escaped staff's limits](bugs/staff/old-name-escapes-limits.md)
 - [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md) *(replaced in part)*
 - [One customer's lists stalled the API for staff](bugs/staff/one-customer-stalls-api.md)
+- [A token that was made during its maker's revocation kept its name](bugs/staff/orphaned-token-holds-its-name.md)
+- [An outage's gaps raised no alert, and a ledger that was all down did not page](bugs/staff/outages-raise-no-alert.md)
 - [An owner could have a suspension and its usage forgotten](bugs/staff/owner-has-a-channel-forgotten.md)
 - [Edits that a node sent on to the leader used up their owner's allowance](bugs/staff/refused-edits-use-allowance.md)
 - [A channel went off air with `replaced` as its last event](bugs/staff/replaced-is-last-word.md)
 - [One channel's `Retry-After` or 410 silenced every gateway](bugs/staff/retry-after-holds-all.md)
 - [A console and an API outlived their admin key](bugs/staff/revoked-admin-key-goes-on-serving.md)
+- [A revoked admin key made money after the ledger restarted](bugs/staff/revoked-admin-makes-money.md)
 - [A broadcast could list video and make no event](bugs/staff/short-broadcast-without-events.md)
 - [The network's state improved a minute into a gateway's outage](bugs/staff/state-improves-in-an-outage.md)
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
@@ -548,6 +666,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One silent connection to the auth webhook refused every broadcast](bugs/staff/webhook-https-dead-connection.md)
 - [One refused event held up a quarter of all channels' events](bugs/staff/webhook-one-event-blocks-all.md)
 - [A webhook that was turned on missed the channels on air](bugs/staff/webhook-turned-on.md)
+- [Three things that a revocation does not reach](bugs/staff/what-a-revocation-does-not-reach.md)
 
 ### Tests and docs
 
@@ -557,6 +676,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The audit took the pay for a handed-in result for a ticket with no result](bugs/tests-and-docs/handed-in-result-not-recorded.md)
 - [The test of a publisher that hangs up failed once](bugs/tests-and-docs/hang-up-test-failed-once.md)
 - [The probe of a player's motion saw a stop that never happened](bugs/tests-and-docs/motion-probe-sees-a-false-stop.md)
+- [The audit took a quick ban for an interrupted check](bugs/tests-and-docs/quick-ban-looks-like-an-interrupted-check.md)
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
@@ -595,17 +715,26 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
+- [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
+- [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
 - [An uploader was taken for a rival of its own](bugs/uploads/lone-uploader-is-its-own-rival.md)
+- [Uploads that were lost on their way got no gap](bugs/uploads/lost-files-get-no-gap.md)
+- [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
+- [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
+- [A file that had been passed over was listed out of order](bugs/uploads/passed-file-comes-round-again.md)
+- [A punctual upload was told that it had not come in its turn](bugs/uploads/punctual-file-is-blamed.md)
 - [A refused uploader closed the first one's playlist](bugs/uploads/refused-uploader-ends-broadcast.md)
 - [A film that was replaced early is taken for retries when it is sent again](bugs/uploads/restarted-film-taken-for-retries.md) *(replaced)*
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
+- [A retry got 200, with none of its renditions](bugs/uploads/retry-gets-no-renditions.md)
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
+- [A channel's only uploader was refused as its own rival](bugs/uploads/sole-uploader-is-its-own-rival.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
 - [An upload that waited behind a late one was listed after its 6 s](bugs/uploads/upload-behind-a-late-one.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
@@ -632,14 +761,21 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Viewers
 
+- [A segment's 412 could be cached for a day](bugs/viewers/412-is-kept-for-a-day.md)
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
+- [Chromium's own player froze at a reconnect near a recording's end](bugs/viewers/chromium-freezes-near-a-recordings-end.md)
+- [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
+- [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
+- [The shipped nginx ended viewers in an outage if one gateway was down](bugs/viewers/nginx-ends-viewers-in-an-outage.md)
+- [The shipped nginx logged playback tokens](bugs/viewers/nginx-logs-a-token.md)
+- [`PART-TARGET` changed on air, and parts were too short for it](bugs/viewers/part-target-changed-on-air.md)
 - [Parts stayed off long after the ledger was back](bugs/viewers/parts-stay-off-after-an-outage.md)
 - [The player called a run of gaps late, once its playlist had been empty](bugs/viewers/player-calls-gaps-late.md)
 - [The player never said that a broadcast had ended, if it ended in a gap](bugs/viewers/player-ended-says-losing-video.md)
@@ -652,12 +788,17 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The player did not say that the connection was too slow](bugs/viewers/player-silent-on-a-slow-link.md)
 - [On "Sound only", the player missed a broadcast without sound](bugs/viewers/player-sound-only-misses-a-broadcast.md)
 - [The player stopped at a proxy's refusal, though other gateways had the video](bugs/viewers/player-stops-at-a-4xx.md)
+- [A channel that had just been made private was served without a token](bugs/viewers/private-channel-is-served-without-a-token.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
+- [A revoked admin's playback token played on](bugs/viewers/revoked-admins-token-plays-on.md)
+- [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
+- [A playback token's claims were misread](bugs/viewers/token-claims-are-misread.md)
 - [A gateway needed the ledger for a segment that it had not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
+- [`verify` passed forged live playlists](bugs/viewers/verify-passed-forged-live-playlists.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
 - [Viewers who waited for CPU took a gateway to twice its memory](bugs/viewers/waiting-viewers-pin-memory.md)

@@ -15,3 +15,6 @@ No check had been drawn. The second worker replaced the first, and two such segm
 A caught worker whose job is cancelled only after the maker's result still breaks the rule. One that is caught after the maker began still counts against the 5%.
 
 **Tests.** `TestAJobThatABanTakesAwayBeforeItsReplacementWasNoCheck`, and the two broken builds that waive a check, which the audit must still catch.
+
+**Afterwards.** The scenario passed 30 times in a row on a busy machine. Two of those runs still had cases, 2 of 97 and 3 of 83, and their records were not kept.
+One more such run, with two networks on three cores, was traced. A worker that was never caught lost its job after 45 ms, as one does that seems to have stalled. That is what the allowance is for. So a machine that stalls the lab's workers can still use up the 5%.
