@@ -103,6 +103,12 @@ export class Feed {
     this.interrupt();
   }
 
+  /** Goes on after a segment that another feed has handed on. @param {Verified} last */
+  followOn(last) {
+    this.#moveTo(last.position + 1);
+    [this.#last, this.#completed] = [last, last.index === undefined ? last.position : undefined];
+  }
+
   /** Goes on from the start of the segment that it is at, for a viewer who has dropped their video. */
   restartSegment() {
     this.#open = undefined;

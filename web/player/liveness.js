@@ -27,12 +27,13 @@ function span(ms) {
  * @param {number} time when the frame on screen was captured, by the signed time of its segment, or 0
  * @param {number} now
  * @param {{ready: boolean, endDate: number}} recording
+ * @param {boolean | undefined} onAir whether its channel is, if that is known
  * @returns {Liveness}
  */
-export function recorded(time, now, { ready, endDate }) {
+export function recorded(time, now, { ready, endDate }, onAir) {
   const detail = "This is a recording. Its recorder signed for the order of its segments.";
   if (time === 0) return { state: "recorded", text: "Recorded", detail };
-  if (!ready && Math.abs(now - endDate) <= liveWithinMs) {
+  if (!ready && onAir !== false && Math.abs(now - endDate) <= liveWithinMs) {
     return { state: "recorded", text: `Recorded, ${span(Math.max(now - time, 0))} behind live`, detail };
   }
   return { state: "recorded", text: `Recorded ${dates.format(time)}`, detail };

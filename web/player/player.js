@@ -88,6 +88,8 @@ export class Player {
   #stuckAt;
   #nudged = false;
   #undecodable = false;
+  /** @type {number | undefined} a place in a channel's recording, asked for before that was found */
+  #wantedStart;
 
   /**
    * Starts to play.
@@ -106,13 +108,14 @@ export class Player {
     this.#feed = live
       ? new Feed(live, this.#ladder, this.#viewer)
       : this.#feedOf(/** @type {Recording} */ (recording), { start: address.start ?? 0 });
+    if (live) this.#wantedStart = address.start;
     const { signal } = this.#life;
     for (const event of ["play", "pause", "seeking", "ended"]) {
       video.addEventListener(event, () => this.#tick(), { signal });
     }
     const timer = setInterval(() => this.#tick(), tickMs);
     signal.addEventListener("abort", () => clearInterval(timer));
-    this.#feed.run(this.#feedLife.signal);
+    this.#switchTo(this.#feed);
     this.#source.followRecording(signal);
   }
 
@@ -130,8 +133,9 @@ export class Player {
   }
 
   play() {
-    if (this.#live && this.#movedAt === -Infinity) return this.goLive(); // Nothing has played, so there is no place to keep.
-    if (!this.#live && this.#video.ended && this.#feed.exhausted) this.seek(0);
+    const hasPlace = this.#movedAt > -Infinity || this.#wantedStart !== undefined;
+    if (this.#live && !hasPlace) return this.goLive();
+    if (!this.#live && this.#feed.exhausted && (this.#video.ended || this.#ahead === 0)) this.seek(0);
     this.#start();
   }
 
@@ -143,7 +147,7 @@ export class Player {
   /** Goes to one of the times of Status.seekable, or as near to it as there is video. @param {number} time */
   seek(time) {
     const range = this.#seekable();
-    if (!range) return;
+    if (!range) return this.#seekEarly(time);
     if (time >= range.end && !this.#feed.over) return this.goLive();
     const start = Math.min(Math.max(time, range.start), range.end);
     const inHand = range.recording ? this.#buffer?.find(start, ({ verdict }) => this.#placeOf(verdict)?.start) : start;
@@ -151,13 +155,23 @@ export class Player {
     else if (range.recording) this.#jumpTo(this.#feedOf(range.recording, { start }));
   }
 
-  /** Goes so many seconds on, or back. @param {number} seconds */
-  skip(seconds) {
-    this.seek((this.#seekable()?.at ?? 0) + seconds);
+  /** @param {number} time */
+  #seekEarly(time) {
+    const start = Math.max(time, 0);
+    if (this.#feed instanceof RecordedFeed) this.#jumpTo(this.#feedOf(this.#feed.recording, { start }));
+    else this.#wantedStart = start;
   }
 
-  /** A player of one recording goes to its newest video, since its token may open nothing else. */
+  /** Goes so many seconds on, or back. @param {number} seconds */
+  skip(seconds) {
+    const range = this.#seekable();
+    if (range) this.seek(range.at + seconds);
+  }
+
+  /** A player of a growing recording goes to its channel. If its token opens only the recording, it goes to the end of that. */
   goLive() {
+    if (this.#broadcastGoesOn) this.#source.goLive();
+    this.#wantedStart = undefined;
     const { live, recording } = this.#source;
     if (this.#live && this.#live.backlog <= this.#pace.delay) {
       this.#skipToNewest(this.#lag(this.#live));
@@ -222,6 +236,7 @@ export class Player {
     this.#setInParts(false);
     [this.#feed, this.#feedLife] = [feed, new AbortController()];
     feed.run(this.#feedLife.signal);
+    if (feed instanceof RecordedFeed) this.#source.followBroadcast(this.#feedLife.signal);
   }
 
   /** @param {Feed | RecordedFeed} feed */
@@ -254,6 +269,11 @@ export class Player {
 
   get #atLiveEdge() {
     return this.#following && this.#live?.over === false;
+  }
+
+  get #broadcastGoesOn() {
+    const { live, recording, onAir } = this.#source;
+    return onAir === true && (live !== undefined || recording?.ready === false);
   }
 
   get #awaitsPlay() {
@@ -312,6 +332,8 @@ export class Player {
     this.#fillBuffer();
     this.#keepPace();
     this.#keepPlace();
+    this.#goToWantedStart();
+    this.#returnToChannel();
     this.#observer.onStatus(this.#status());
   }
 
@@ -395,6 +417,26 @@ export class Player {
     if (recording && next) this.#switchTo(this.#feedOf(recording, next));
   }
 
+  #goToWantedStart() {
+    const [start, { recording, recordingKnown }] = [this.#wantedStart, this.#source];
+    if (start === undefined || !recordingKnown) return;
+    this.#wantedStart = undefined;
+    if (recording && start < recording.seconds) this.#jumpTo(this.#feedOf(recording, { start }));
+  }
+
+  /** Only the live playlist says that a broadcast has ended, or has the next. So it takes over where the recording runs out. */
+  #returnToChannel() {
+    const [feed, { live }] = [this.#feed, this.#source];
+    if (feed instanceof Feed) {
+      this.#source.onAir = !feed.over && feed.cause !== "offAir";
+    } else if (live && feed.spent && this.#queue.length === 0 && this.#lacksVideo) {
+      const next = new Feed(live, this.#ladder, this.#viewer);
+      if (this.#newest) next.followOn(this.#newest);
+      this.#following = true;
+      this.#switchTo(next);
+    }
+  }
+
   /** Moves the queue to the buffer. Segments with other tracks wait until that has played out, and get a new one. */
   #fillBuffer() {
     const queue = this.#queue;
@@ -441,7 +483,7 @@ export class Player {
 
   /** @param {Seekable | undefined} range */
   #canLeaveRecording(range) {
-    if (this.#source.live) return this.#source.recording?.ready !== true;
+    if (this.#source.onAir !== undefined) return this.#broadcastGoesOn;
     return range !== undefined && !this.#feed.over && range.end - range.at > nearEnd;
   }
 
@@ -486,7 +528,7 @@ export class Player {
     if (!this.#onScreen) return undefined;
     const [feed, { verdict, played }] = [this.#feed, this.#onScreen];
     const capturedAt = verdict.time && verdict.time + 1000 * played;
-    if (feed instanceof RecordedFeed) return recorded(capturedAt, Date.now(), feed.recording);
+    if (feed instanceof RecordedFeed) return recorded(capturedAt, Date.now(), feed.recording, this.#source.onAir);
     if (feed.over) return over;
     if (this.#starved) return stopped;
     // An encoder's absence takes no time in the buffer, but the viewer is behind by that too.

@@ -6,6 +6,7 @@
 /** @import { Cause } from "./steps.js" */
 import { Downloads } from "./downloads.js";
 import { leastShown, skipAfterFailures } from "./feed.js";
+import { HttpError } from "./gateways.js";
 import { audioRendition } from "./proof.js";
 import { causeOf, Steps, Undecodable } from "./steps.js";
 
@@ -21,6 +22,8 @@ export class RecordedFeed {
   #last;
   /** How often the entry at #next has come damaged. */
   #failures = 0;
+  /** Entries before this one may be left out, since the trouble is known to be their own. */
+  #skipsBefore = 0;
 
   /**
    * @param {Recording} recording
@@ -64,6 +67,11 @@ export class RecordedFeed {
     return (this.#next ?? 0) < this.recording.entries;
   }
 
+  /** Whether it has handed on all that there is for now, or the recording has been deleted. */
+  get spent() {
+    return (this.#next !== undefined && !this.hasMore) || this.#steps.failure === "noRecording";
+  }
+
   /** @returns {Cause} */
   get cause() {
     const waiting = this.#last === undefined ? "loading" : "buffering";
@@ -78,8 +86,8 @@ export class RecordedFeed {
     this.#next ??= await this.#findStart(step);
     const number = this.#next;
     const entry = await this.recording.entry(step, number);
-    const rendition = this.#failures < skipAfterFailures ? this.#choose(entry) : undefined;
-    if (rendition) await this.#handOn(step, number, entry, rendition);
+    const rendition = this.#choose(entry);
+    if (rendition) await this.#takeOrLeave(step, number, entry, rendition);
     else this.#viewer.onGap(entry.position);
     [this.#next, this.#failures] = [number + 1, 0];
     return true;
@@ -110,14 +118,47 @@ export class RecordedFeed {
    * @param {RecordedEntry} entry
    * @param {string} rendition
    */
+  async #takeOrLeave(step, number, entry, rendition) {
+    const stuck = this.#failures >= skipAfterFailures && this.#viewer.starved();
+    if (stuck) this.#skipsBefore = await this.#findIntact(step, number);
+    try {
+      await this.#handOn(step, number, entry, rendition);
+      this.#skipsBefore = 0;
+    } catch (error) {
+      // An outage loses the viewer nothing, since the segment will be there afterwards.
+      const damaged = causeOf(error) === "refused" || (error instanceof HttpError && error.status === 500);
+      this.#failures += Number(damaged);
+      if (!damaged || number >= this.#skipsBefore) throw error;
+    }
+  }
+
+  /**
+   * Fetches a later entry, further on at each try, to tell damage from an outage. It returns that entry's number if it
+   * comes intact. An earlier one would prove nothing, since a cache may have it.
+   * @param {AbortSignal} step
+   * @param {number} damaged
+   */
+  async #findIntact(step, damaged) {
+    const { recording } = this;
+    const later = recording.entries - 1 - damaged;
+    if (later === 0) return 0;
+    const tries = 1 + Math.ceil(Math.log2(later));
+    const other = damaged + Math.min(2 ** ((this.#failures - skipAfterFailures) % tries), later);
+    const rendition = this.#choose(await recording.entry(step, other));
+    const intact = rendition && (await recording.segment(step, rendition, other, () => {}).catch(() => false));
+    return intact ? other : 0;
+  }
+
+  /**
+   * @param {AbortSignal} step
+   * @param {number} number
+   * @param {RecordedEntry} entry
+   * @param {string} rendition
+   */
   async #handOn(step, number, { start, seconds, discontinuity }, rendition) {
-    const fetched = await this.#downloads
-      .measure(rendition, seconds, (onProgress) => this.recording.segment(step, rendition, number, onProgress))
-      .catch((error) => {
-        // An outage loses the viewer nothing, since the segment will be there afterwards.
-        if (causeOf(error) === "refused" || error.status === 500) this.#failures++;
-        throw error;
-      });
+    const fetched = await this.#downloads.measure(rendition, seconds, (onProgress) =>
+      this.recording.segment(step, rendition, number, onProgress),
+    );
     step.throwIfAborted();
     const continues = !discontinuity && this.#last === number - 1;
     const skip = Math.max(Math.min(this.#from - start, seconds - leastShown), 0);

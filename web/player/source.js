@@ -1,13 +1,15 @@
 // What a player can ask for: a live channel and its recording, or one past broadcast. It holds the viewer's token.
 /** @import { OnRefused } from "./channel.js" */
 import { Channel } from "./channel.js";
-import { download, Gateways } from "./gateways.js";
+import { download, Gateways, HttpError } from "./gateways.js";
 import { patiently, Recording } from "./recording.js";
 import { sleep } from "./sleep.js";
 import { causeOf } from "./steps.js";
 
 /** How often a player asks whether its channel is being recorded, or how far the recording has come. */
 const recordingEveryMs = 10_000;
+/** By then a past broadcast's manifest has shown that there is no live channel to ask about. */
+const firstLookMs = 1000;
 
 /**
  * @typedef {object} Address
@@ -25,8 +27,13 @@ export class Source {
   #address;
   #onRefused;
   #onGateway;
-  /** @type {Channel | undefined} it is absent for a past broadcast */
+  #channel;
+  /** @type {Channel | undefined} it is absent for a player of one recording, until its viewer goes live */
   live;
+  /** @type {boolean | undefined} it is not known at first, nor to a viewer whose token opens only a recording */
+  onAir;
+  /** Whether a channel's recording has been found, or the channel is known to have none. */
+  recordingKnown = false;
   /** @type {Recording | undefined} */
   recording;
 
@@ -40,9 +47,15 @@ export class Source {
     this.#onRefused = onRefused;
     this.#onGateway = onGateway;
     this.token = token;
-    if (channelOf(name) === name)
-      this.live = new Channel({ network, channel: name }, this.#folder("hls", name), onRefused);
+    const channel = channelOf(name);
+    this.#channel = new Channel({ network, channel }, this.#folder("hls", channel), onRefused);
+    if (channel === name) this.goLive();
     else this.recording = this.#open(name);
+  }
+
+  /** Makes it the source of a live channel. */
+  goLive() {
+    this.live = this.#channel;
   }
 
   /** What each path begins with. */
@@ -56,9 +69,24 @@ export class Source {
       try {
         const growing = this.recording && !this.recording.ready ? this.recording : await this.#findRecording(signal);
         await growing.readEnd(signal);
-        this.recording = growing;
+        [this.recording, this.recordingKnown] = [growing, true];
       } catch (error) {
         if (this.live && causeOf(error) === "noRecording") this.recording = undefined;
+        this.recordingKnown ||= error instanceof HttpError && error.status === 404;
+      }
+      await sleep(recordingEveryMs, signal);
+    }
+  }
+
+  /** Keeps `onAir` up to date for a viewer who is in the recording. @param {AbortSignal} signal ends it */
+  async followBroadcast(signal) {
+    await sleep(firstLookMs, signal);
+    while (!signal.aborted && (this.live || !this.recording?.ready)) {
+      try {
+        const [{ name }] = await this.#channel.renditions(signal);
+        this.onAir = !(await this.#channel.playlist(signal, name, false)).ended;
+      } catch (error) {
+        if (causeOf(error) === "offAir") this.onAir = false;
       }
       await sleep(recordingEveryMs, signal);
     }
@@ -66,7 +94,7 @@ export class Source {
 
   /** @param {AbortSignal} signal */
   async #findRecording(signal) {
-    const gateways = this.#folder("vod", this.#address.name);
+    const gateways = this.#folder("vod", channelOf(this.#address.name));
     const answer = await gateways.withFailover(signal, (at) => download(at, "current.json", patiently));
     return this.#open(String(JSON.parse(new TextDecoder().decode(answer)).id));
   }

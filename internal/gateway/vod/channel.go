@@ -10,6 +10,8 @@ import (
 	"github.com/tombola-live/tombola/internal/recording"
 )
 
+var errSuspended = viewers.RefuseEverywhere(http.StatusNotFound, "the channel's video is not available now")
+
 var errNoLedger = viewers.Refuse(http.StatusServiceUnavailable, "this gateway cannot reach the ledger; try again, or try another gateway")
 
 // A Registry is the gateway's copy of the ledger.
@@ -32,8 +34,11 @@ func servedChannel(ctx context.Context, ledger Registry, name string) (*registry
 		}
 	}
 	channel := ledger.Channel(name)
-	if channel == nil || ledger.Suspended(name) {
+	switch {
+	case channel == nil:
 		return nil, errNotFound
+	case ledger.Suspended(name):
+		return nil, errSuspended
 	}
 	return channel, nil
 }

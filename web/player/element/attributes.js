@@ -19,7 +19,7 @@ export function addressOf(element) {
   const network = parseNetworkKey(key, "network-key");
   if (recording && channelOf(recording) === recording)
     throw new TypeError("recording must be a recording's or a clip's ID");
-  return { network, name, gateways: parseGateways(gateway ?? ""), start: parseMoment(start ?? "") };
+  return { network, name, gateways: parseGateways(gateway ?? ""), start: start ? parseMoment(start) : undefined };
 }
 
 /** A bare host would be taken for a folder beside the page. @param {string} url */

@@ -35,12 +35,13 @@ export class Controls {
     element("go-live").addEventListener("click", () => player.goLive());
     volume.addEventListener("input", () => Object.assign(video, { muted: false, volume: volume.valueAsNumber }));
 
-    // A tap that brings the controls back does nothing else.
-    let tapWoke = false;
-    screen.addEventListener("pointerdown", ({ pointerType }) => {
-      tapWoke = pointerType === "touch" && getComputedStyle(element("controls")).opacity !== "1";
+    // A tap that brings the controls back does nothing else. Its click would come later, and land on one of them.
+    let faded = false;
+    video.addEventListener("pointerdown", () => {
+      faded = getComputedStyle(element("play")).pointerEvents === "none";
     });
-    video.addEventListener("click", () => this.#enabled && !tapWoke && this.#togglePause());
+    video.addEventListener("touchend", (event) => faded && this.#enabled && event.cancelable && event.preventDefault());
+    video.addEventListener("click", () => this.#enabled && this.#togglePause());
     video.addEventListener("dblclick", () => this.#enabled && this.#toggleFullScreen());
     for (const event of ["pointerdown", "pointermove", "keydown", "focusin"]) {
       screen.addEventListener(event, () => this.#wake());
@@ -87,9 +88,9 @@ export class Controls {
       ArrowRight: () => this.#player.skip(stepSeconds),
     };
     const { key, target, ctrlKey, metaKey, altKey } = event;
-    const ownKeys = target === this.#volume || target instanceof HTMLSelectElement;
-    const presses = key === " " && target instanceof HTMLButtonElement;
-    if (!keys[key] || ctrlKey || metaKey || altKey || ownKeys || presses) return;
+    const slides = key.startsWith("Arrow") && target === this.#volume;
+    const presses = key === " " && (target instanceof HTMLButtonElement || target instanceof HTMLSelectElement);
+    if (!keys[key] || ctrlKey || metaKey || altKey || slides || presses) return;
     event.preventDefault();
     keys[key]();
     this.#wake();

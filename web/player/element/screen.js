@@ -6,7 +6,7 @@ import { Controls } from "./controls.js";
 import { domOf } from "./dom.js";
 import { markup } from "./markup.js";
 import { QualityMenu } from "./quality.js";
-import { states } from "./states.js";
+import { noticeOf, states } from "./states.js";
 import { controlsStyle } from "./styles/controls.js";
 import { screenStyle } from "./styles/screen.js";
 import { timelineStyle } from "./styles/timeline.js";
@@ -15,6 +15,7 @@ import { Timeline } from "./timeline.js";
 const alertMs = 15_000;
 
 export class Screen {
+  #player;
   #dom;
   #controls;
   #timeline;
@@ -31,6 +32,7 @@ export class Screen {
     sheet.replaceSync(screenStyle + controlsStyle + timelineStyle);
     (shadow ?? document).adoptedStyleSheets.push(sheet);
     (shadow ?? player).innerHTML = markup;
+    this.#player = player;
     this.#dom = domOf(shadow ?? player);
     this.#controls = new Controls(this.#dom, player, shadow ? this.#dom.element("screen") : window);
     this.#timeline = new Timeline(this.#dom, player);
@@ -56,10 +58,13 @@ export class Screen {
   /** @param {PlayerStatus} status */
   showState({ state, onScreen, liveness }) {
     const { element, setText } = this.#dom;
-    const { tone, label, notice, verified } = states[state];
+    const { tone, label, verified } = states[state];
     element("state").dataset.state = tone;
     setText("state", label);
-    setText("notice", notice);
+    setText(
+      "notice",
+      noticeOf(state, { controls: this.#player.hasAttribute("controls"), token: !!this.#player.token }),
+    );
     element("liveness").hidden = !verified || !onScreen;
     if (!liveness) return;
     setText("liveness", liveness.text);

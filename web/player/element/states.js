@@ -33,7 +33,7 @@ export const states = {
   ended: say("waiting", "The broadcast has ended", "The broadcast has ended. The next one will play here."),
   recordingEnded: say("waiting", "The recording has ended", "The recording has ended. Press play to watch it again."),
   noRecording: say("failed", "No such recording", "There is no such recording. It may have been deleted."),
-  notAuthorised: say("failed", "Not authorised", "You are not authorised to watch this. Your link may have expired."),
+  notAuthorised: say("failed", "Not authorised", "Your link has expired, was revoked, or is not for this video."),
   noChannel: say("failed", "No such channel", "There is no channel of this name. Check the link."),
   unreachable: say("failed", "No connection", "No gateway answers. Check your connection. The player keeps trying."),
   unavailable: say("failed", "Unavailable", "The network cannot serve this channel now. The player keeps trying."),
@@ -44,3 +44,13 @@ export const states = {
   misconfigured: say("failed", "Cannot play", "This page has not set the player up correctly."),
   unsupported: say("failed", "Cannot play", "This browser lacks Media Source Extensions, which proofs need."),
 };
+
+/**
+ * Fits a state's sentence to what the viewer has.
+ * @param {State | Failure} state
+ * @param {{controls: boolean, token: boolean}} has
+ */
+export function noticeOf(state, has) {
+  if (state === "notAuthorised" && !has.token) return "This video is private, and your link has no token for it.";
+  return has.controls ? states[state].notice : states[state].notice.replace(/ ?Press play.*/, "");
+}

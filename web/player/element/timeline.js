@@ -60,6 +60,7 @@ export class Timeline {
     element("clock").dataset.length = recording.ready ? ` / ${clock(end)}` : "";
     const href = this.#player.momentLink?.(recording.id, Math.floor(at)) ?? "";
     Object.assign(this.#moment, { href, hidden: href === "" });
+    setText("copied", this.#player.token ? "Copied, without your token" : "Link copied");
   }
 
   /** @param {PointerEvent} event */

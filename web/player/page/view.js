@@ -21,6 +21,7 @@ function count(id) {
 export function showStatus({ state, onScreen, liveness }) {
   if (onScreen && onScreen !== shown) showPlaying(onScreen);
   shown = onScreen;
+  if (onScreen) element("kind")?.toggleAttribute("hidden", !onScreen.recorded);
   if (liveness) setText("time-note", liveness.detail);
   const current = states[state].verified && onScreen !== undefined;
   element("chain").toggleAttribute("data-current", current);
@@ -39,7 +40,9 @@ export function showGateway(base) {
 export function showNetwork(key, pinned) {
   keyOrigin = pinned ? "Pinned by your link." : "As this page gave it.";
   showLink("network", key, keyOrigin);
-  element("pin").setAttribute("href", `#key=${key}`);
+  const options = new URLSearchParams(location.hash.slice(1));
+  options.set("key", key);
+  element("pin").setAttribute("href", `#${options}`);
   element("pin").hidden = pinned;
 }
 

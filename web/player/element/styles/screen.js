@@ -130,4 +130,11 @@ tombola-player {
   border-radius: 10px;
   background: #38141aee;
 }
+
+/* A small picture has room for one or the other, and the notice says what the viewer needs. */
+@container (width < 580px) {
+  .picture:has(#notice:not(:empty)) ~ #alert:not([hidden]) {
+    display: var(--alert-beside-notice, none);
+  }
+}
 `;

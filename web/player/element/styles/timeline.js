@@ -95,11 +95,14 @@ export const timelineStyle = `
   white-space: nowrap;
   cursor: default;
 
-  @container (width >= 460px) {
-    &::after {
-      content: attr(data-length);
-      opacity: 0.7;
-    }
+  &::after {
+    content: attr(data-length);
+    opacity: 0.7;
+  }
+  @container (width < 460px) {
+    display: grid;
+    align-content: center;
+    line-height: 1.15;
   }
 }
 
