@@ -75,7 +75,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	link := n.startConsole()
 	base, _, _ := strings.Cut(link, "#")
 	p := page{t, openBrowser(t, base)}
-	p.shows("body", `Locked Open the link that .tombola console. printed[^.]*\.$`)
+	p.shows("body", `Locked Open the link that tombola console printed[^.]*\.$`)
 	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(link))
 	p.showsWell(n, "")
 	require.Equal(t, base, p.eval("location.href + document.cookie"), "the token and the cookie must be out of sight")

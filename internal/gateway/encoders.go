@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -39,7 +40,8 @@ func (g *gateway) dropPinnedSenders() {
 func (g *gateway) withIngestLink(next http.Handler) http.Handler {
 	link := gatelink.Server{Name: g.id.Certificate.Name, Gateway: &g.Pipeline, Intake: g.intake, Health: g.Peers.Health}
 	link.OnCheckIn = func(name string, c gatelink.CheckIn) {
-		g.ingests.Note(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders})
+		g.Channels.Ingests.NoteCheckIn(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders}, time.Duration(c.SleptMs)*time.Millisecond)
 	}
+	link.OnSegment = g.Channels.Ingests.NoteSegment
 	return link.Handler(g.withAdminCheck(next))
 }

@@ -51,7 +51,6 @@ type gateway struct {
 	intake, encoders *ingest.Server
 	gateways         *gatelink.Client
 	uploads          *upload.Server
-	ingests          status.Ingests
 }
 
 func open(config Config) (*gateway, error) {

@@ -131,12 +131,16 @@ func (n *node) serveEncoders(ctx context.Context, bound *ports.Ports) error {
 	return bound.Serve(ctx, n.server)
 }
 
-// checkIn tells a gateway of this process every second, until ctx ends.
+// checkIn tells the gateways of this process every second, until ctx ends.
 func (n *node) checkIn(ctx context.Context) {
-	run := rand.Text()
+	run, started := rand.Text(), n.server.Arrival()
+	describe := func() gatelink.CheckIn {
+		return gatelink.CheckIn{Run: run, Encoders: n.server.Limits.Encoders(), SleptMs: n.server.Unread(started).Milliseconds()}
+	}
+	go pace.Repeat(ctx, askEvery, func() { n.gateways.Announce(ctx, describe()) })
 	for ok := true; ok; ok = pace.Sleep(ctx, askEvery) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		n.reach.noteGateways(n.gateways.CheckIn(asking, gatelink.CheckIn{Run: run, Encoders: n.server.Limits.Encoders()}))
+		n.reach.noteGateways(n.gateways.CheckIn(asking, describe()))
 		cancel()
 	}
 }

@@ -5,7 +5,7 @@ import { html } from "./dom.js";
 export const tones = { down: "bad", degraded: "bad", "at risk": "gold", healthy: "good", customer: "blue" };
 
 /** Sets what is between backquotes as code. @param {string} text */
-const prose = (text) => text.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));
+export const prose = (text) => text.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));
 
 /** @param {Alert} a */
 export const alertItem = (a) =>

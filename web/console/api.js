@@ -20,7 +20,7 @@
  *   health: {gateway?: string, feed?: Feed, troubles: Trouble[], incidents: Incident[],
  *     frames?: Frames, dropped: Drop[], silent_gateways?: string[]}}} ChannelPage
  * @typedef {{network: string, round: number, trouble: string, age_seconds: number | null, watch: string,
- *   state: State, alerts: Alert[], reporting: number,
+ *   state: State, alerts: Alert[], reporting: number, ledgers_reached: number, recorders_unread: boolean, upgrade: string,
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,
  *   last_minute: Figures, points: Point[], step_seconds: number}} Overview
  * @typedef {Record<string, any>} Row

@@ -46,4 +46,5 @@ export function showEvidence(c) {
     html("footer", {}, html("a", file, "Download the signed receipts"), close),
   );
   dialog.showModal();
+  dialog.scrollTop = 0; // The focus has taken it to the button at its end.
 }

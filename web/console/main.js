@@ -1,5 +1,5 @@
 /** @import { Overview } from "./api.js" */
-import { alertItem, tones } from "./alerts.js";
+import { alertItem, prose, tones } from "./alerts.js";
 import { enter, get, Refusal } from "./api.js";
 import { showChannel } from "./channel.js";
 import { element, html, patch } from "./dom.js";
@@ -21,11 +21,12 @@ function showState(tone, state, alerts) {
 }
 
 /** @type {(tone: string, text: string) => Element} */
-const note = (tone, text) => html("li", { class: tone }, html("p", {}, text));
+const note = (tone, text) => html("li", { class: tone }, html("p", {}, ...prose(text)));
 
 /** @type {(o: Overview, inFull: boolean) => void} */
 function showHealth(o, inFull) {
   const alerts = inFull ? o.alerts.map(alertItem) : [];
+  if (inFull && o.upgrade) alerts.push(note("blue", o.upgrade));
   if (o.trouble) {
     const age = o.age_seconds === null ? "unknown" : `${duration(o.age_seconds)} old`;
     alerts.push(note("dim", `Channels and balances are ${age}. Nodes' states are current.`));

@@ -59,6 +59,8 @@ export function showOverview(o, span) {
   /** @type {(known: unknown, label: string, ...rest: [string, string, string?]) => Element} */
   const ifKnown = (known, label, ...rest) => (known ? tile(label, ...rest) : tile(label, unknown, "unknown"));
   const some = o.reporting < rows.gateways ? `, at ${o.reporting} of ${rows.gateways} gateways` : "";
+  const reached = o.ledgers_reached > rows.ledger - troubled.ledger ? ` serving, ${o.ledgers_reached} reached` : "";
+  const owes = totals.owed ? `owes ${whole(totals.owed)}, ${whole(totals.unapproved)} to approve` : "owes nothing";
   patch(element("tiles"), [
     ifKnown(
       !o.trouble,
@@ -92,13 +94,13 @@ export function showOverview(o, span) {
       !o.trouble,
       "Network's fund",
       brief(totals.fund_balance),
-      totals.owed ? `owes ${whole(totals.owed)}, ${whole(totals.unapproved)} to approve` : "owes nothing",
+      `${owes}; has ${whole(totals.fund_balance)}, and has repaid ${whole(totals.repaid)}`,
       totals.owed > totals.unapproved ? "gold" : "",
     ),
     tile(
       "Gateways up",
       read ? up("gateways") : unknown,
-      `ledger nodes ${up("ledger")}`,
+      `ledger nodes ${up("ledger")}${reached}`,
       troubled.gateways ? "bad" : "",
     ),
   ]);

@@ -40,7 +40,8 @@ element("rows").addEventListener("click", ({ target }) => {
 });
 
 /** All tables but that of its own nodes come from the ledger. @type {(table: string, o: Overview) => boolean} */
-const isKnown = (table, o) => table === "ledger" || o.age_seconds !== null;
+const isKnown = (table, o) =>
+  table === "ledger" || (o.age_seconds !== null && !(table === "recorders" && o.recorders_unread));
 
 /** @type {(name: string, at: Place, o: Overview) => Element} */
 function tab(name, at, o) {

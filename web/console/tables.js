@@ -54,13 +54,17 @@ export function watch(r, o) {
   return html("a", { href, target: "_blank", rel: "noreferrer" }, "Watch ↗");
 }
 
+const middleButton = 1;
+
 // A refresh reuses links for other rows, so none has a listener of its own.
-addEventListener("click", (click) => {
-  const { target } = click;
-  if (!(target instanceof HTMLAnchorElement && target.dataset.private)) return;
-  click.preventDefault();
-  watchWithToken(new URL(target.href), target.dataset.private);
-});
+for (const event of /** @type {const} */ (["click", "auxclick"])) {
+  addEventListener(event, (click) => {
+    const { target, button } = click;
+    if (!(target instanceof HTMLAnchorElement && target.dataset.private) || button > middleButton) return;
+    click.preventDefault();
+    watchWithToken(new URL(target.href), target.dataset.private);
+  });
+}
 
 /**
  * The tab opens before the token has come, since a browser lets only a click open one.
@@ -149,6 +153,12 @@ function leads(groups) {
   return parts.filter(Boolean).join("; ") || "–";
 }
 
+/** @param {Row} r */
+function release(r) {
+  const text = r.release || "unknown";
+  return r.mismatch ? pill("bad", `${text}, ${r.mismatch}`) : text;
+}
+
 /** @type {Column[]} */
 const gatewayFigures = [
   number("Workers", "workers"),
@@ -164,7 +174,7 @@ const gatewayFigures = [
 export const tables = {
   channels: {
     title: "Channels",
-    search: "channel, account or trouble",
+    search: "channel, account or state",
     columns: [
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
       { title: "State", sort: "live", cell: channelState },
@@ -291,6 +301,21 @@ export const tables = {
         ...number("Disk free", "disk_free_bytes"),
         cell: (r) => size(r.disk_free_bytes),
       }),
+      only((r) => r.archive, {
+        title: "Last backup",
+        numeric: true,
+        cell: (r) => `${duration(r.archive.backup_age_seconds)} ago`,
+      }),
+    ],
+  },
+  releases: {
+    title: "Releases",
+    search: "node, role or release",
+    columns: [
+      name("Node"),
+      { title: "Role", cell: (r) => r.role },
+      { title: "Release", sort: "release", cell: release },
+      only((r) => r.knows_version, number("Knows version", "knows_version")),
     ],
   },
 };

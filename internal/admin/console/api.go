@@ -38,6 +38,11 @@ type overview struct {
 	Alerts  []status.Alert `json:"alerts"`
 	// Reporting counts the gateways that answered. Without any, what only they know is unknown.
 	Reporting int `json:"reporting"`
+	// LedgersReached counts the ledger nodes that answered, whether or not they serve.
+	LedgersReached  int  `json:"ledgers_reached"`
+	RecordersUnread bool `json:"recorders_unread"`
+	// Upgrade says how far one has come, if one is under way.
+	Upgrade string `json:"upgrade"`
 	// Trouble says why the ledger's figures are old, and AgeSeconds how old; nil if there are none.
 	Trouble    string         `json:"trouble"`
 	AgeSeconds *float64       `json:"age_seconds"`
@@ -65,6 +70,7 @@ func (c *Console) serveOverview(w http.ResponseWriter, r *http.Request) {
 	o := overview{
 		Network: c.config.Network.Key, Round: s.Round, Totals: s.Totals, LastMinute: s.LastMinute, State: s.State, Alerts: s.Alerts,
 		Rows: map[string]int{}, Troubled: map[string]int{},
+		LedgersReached: s.LedgersReached(), RecordersUnread: s.RecordersUnread, Upgrade: s.Versions.DescribeUpgrade(),
 	}
 	for name, t := range tables {
 		o.Rows[name], o.Troubled[name] = t.count(s)

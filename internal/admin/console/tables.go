@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
@@ -15,6 +16,7 @@ var tables = map[string]table{
 		rows: func(s *status.Summary) []status.Channel { return s.Channels },
 		names: names[status.Channel]{
 			"condition": func(r status.Channel) string { return r.Condition },
+			"state":     status.Channel.State,
 			"name":      func(r status.Channel) string { return r.Name },
 			"account":   func(r status.Channel) string { return r.Account },
 		},
@@ -144,6 +146,20 @@ var tables = map[string]table{
 		columns: columns[status.Ingest]{
 			"name":     by(func(r status.Ingest) string { return r.Name }),
 			"encoders": by(func(r status.Ingest) int { return r.Encoders }),
+		},
+	},
+	"releases": list[status.NodeRelease]{
+		rows: (*status.Summary).Releases,
+		names: names[status.NodeRelease]{
+			"name":    func(r status.NodeRelease) string { return r.Name },
+			"role":    func(r status.NodeRelease) string { return r.Role },
+			"release": func(r status.NodeRelease) string { return strings.ToLower(r.Release) },
+		},
+		troubled: func(r status.NodeRelease) bool { return r.Mismatch != "" },
+		columns: columns[status.NodeRelease]{
+			"name":          by(func(r status.NodeRelease) string { return r.Name }),
+			"release":       by(func(r status.NodeRelease) string { return r.Release }),
+			"knows_version": by(func(r status.NodeRelease) uint32 { return r.Knows }),
 		},
 	},
 	"ledger": list[status.LedgerNode]{

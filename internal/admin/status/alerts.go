@@ -194,7 +194,7 @@ func (s *Summary) diagnoseChannels() {
 			"Check the machine for a stopped process, swapping, or other load.")
 	}
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
-	ours := []string{hasGaps, overloaded, notServed, stranded}
+	ours := []string{hasGaps, overloaded, notServed, stranded, ingestLost, ingestPaused}
 	if losing := namesOf(s.Channels, func(c Channel) (string, bool) {
 		return c.Name, slices.Contains(ours, c.Condition) || c.Condition == paused && c.pausedAt == ""
 	}); len(losing) > 0 {

@@ -13,20 +13,22 @@ import (
 
 // A channel's conditions.
 const (
-	noFunds    = "no funds"
-	pricedOut  = "rate cap too low"
-	overloaded = "overloaded"
-	notServed  = "not served"
-	refused    = "refused"
-	noVideo    = "no video"
-	stranded   = "gateway lost"
-	paused     = "gateway paused"
-	brokeOff   = "encoder broke off"
-	hadGaps    = "had gaps"
-	inputGaps  = "input has gaps"
-	hasGaps    = "gaps"
-	damaged    = "damaged input"
-	stalls     = "uplink stalls"
+	noFunds      = "no funds"
+	pricedOut    = "rate cap too low"
+	overloaded   = "overloaded"
+	notServed    = "not served"
+	refused      = "refused"
+	noVideo      = "no video"
+	stranded     = "gateway lost"
+	paused       = "gateway paused"
+	ingestLost   = "ingest lost"
+	ingestPaused = "ingest paused"
+	brokeOff     = "encoder broke off"
+	hadGaps      = "had gaps"
+	inputGaps    = "input has gaps"
+	hasGaps      = "gaps"
+	damaged      = "damaged input"
+	stalls       = "uplink stalls"
 )
 
 const (
@@ -107,13 +109,17 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 		return noFunds
 	case a.PricedOut && (c.Live || kind == "gap" || kind == "no-workers"):
 		return pricedOut
+	case c.Live && (kind == "ingest-paused" || hurtByPause && c.pulse.PausedIngest != ""):
+		return ingestPaused
 	case c.Live && (kind == "paused" || hurtByPause):
 		return paused
+	case c.lostIngest != "":
+		return ingestLost
 	case kind == "overloaded":
 		return overloaded
 	case kind == "unavailable" || kind == "no-workers":
 		return notServed
-	case kind != "" && kind != "gap" && kind != "damage" && kind != "broke-off" && kind != "paused":
+	case !slices.Contains([]string{"", "gap", "damage", "broke-off", "paused", "ingest-paused"}, kind):
 		return refused
 	case c.stranded && (!c.Live || c.Silent || c.Gaps > 0):
 		return stranded
@@ -163,13 +169,8 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 			"No worker takes its jobs, so segments become gaps.", "Raise the cap with `tombola account cap`.")
 	}
 	quiet := c.Live && (feed == nil || feed.AgeMs > 2000+silentMs)
-	if len(alerts) == 0 && c.pulse.PausedMs > 0 && (c.Condition == paused || quiet && !c.pulse.Resumed) {
-		add(fmt.Sprintf("Its gateway, %s, was paused or had no CPU for %.0f s.", c.pausedAt, float64(c.pulse.PausedMs)/1000),
-			"Viewers have lost video.", "Check that gateway's machine. If the encoder gave up meanwhile, connect it again.")
-	}
-	if len(alerts) == 0 && c.stranded && (quiet || !c.Live) {
-		add(fmt.Sprintf("The gateway that had its encoder has failed: %s not answering, or just restarted.", are(s.failedGateways(), "is", "are")),
-			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
+	if len(alerts) == 0 {
+		s.blameNode(c, quiet, add)
 	}
 	if len(alerts) == 0 && c.troubled() && c.Trouble.Kind != "broke-off" && c.Trouble.Kind != "no-funds" {
 		add(sentence(c.Trouble.Cause), "Viewers see a stutter, a lower quality or nothing.", "")
@@ -193,6 +194,22 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 			"Players skip them.", either(c.Condition == hasGaps, "", "Check the encoder and its uplink."))
 	}
 	return alerts
+}
+
+// blameNode adds an alert if the process that had the channel's encoder was paused, or has failed.
+func (s *Summary) blameNode(c Channel, quiet bool, add func(what, effect, action string)) {
+	switch {
+	case c.pulse.PausedMs > 0 && (c.Condition == paused || c.Condition == ingestPaused || quiet && !c.pulse.Resumed):
+		role := either(c.pulse.PausedIngest == "", "gateway", "ingest process")
+		add(fmt.Sprintf("Its %s, %s, was paused or had no CPU for %.0f s.", role, cmp.Or(c.pulse.PausedIngest, c.pausedAt), float64(c.pulse.PausedMs)/1000),
+			"Viewers have lost video.", "Check that "+role+"'s machine. If the encoder gave up meanwhile, connect it again.")
+	case c.lostIngest != "":
+		add(fmt.Sprintf("The ingest process that had its encoder, %s, has stopped, hangs or is cut off.", c.lostIngest),
+			"Viewers are waiting.", "The encoder must connect again, to an ingest process that serves.")
+	case c.stranded && (quiet || !c.Live):
+		add(fmt.Sprintf("The gateway that had its encoder has failed: %s not answering, or just restarted.", are(s.failedGateways(), "is", "are")),
+			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
+	}
 }
 
 func sentence(text string) string {

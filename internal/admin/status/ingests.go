@@ -8,9 +8,11 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
-// An ingest process checks in every second. checkInMs allows for one that must first find another gateway.
+// An ingest process checks in at every gateway each second. It is taken for lost after checkInMs.
 const checkInMs = 4000
 
 const reachesNoGateway = "heard by no gateway"
@@ -34,23 +36,48 @@ func ingestsOf(state *tombolav1.InspectResponse) []Ingest {
 
 // addCheckIns adds what ingest processes have told the gateways.
 func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
-	newest := map[string]vitals.Ingest{} // by run
+	newest, left := map[string]vitals.Ingest{}, map[string][]string{} // by run
 	for _, report := range reports {
 		for _, heard := range cmp.Or(report, new(vitals.Report)).Ingests {
-			if last, known := newest[heard.Run]; heard.AgeMs < checkInMs && (!known || heard.AgeMs < last.AgeMs) {
+			if last, known := newest[heard.Run]; !known || heard.AgeMs < last.AgeMs {
 				newest[heard.Run] = heard
+			}
+			left[heard.Run] = append(left[heard.Run], heard.Left...)
+		}
+	}
+	encoders, leftBy := map[string]int{}, map[string]vitals.Ingest{}
+	for _, run := range newest {
+		if run.AgeMs < checkInMs {
+			encoders[run.Name] += run.Encoders
+			continue
+		}
+		for _, channel := range left[run.Run] {
+			if last, known := leftBy[channel]; !known || run.AgeMs < last.AgeMs {
+				leftBy[channel] = run
 			}
 		}
 	}
-	encoders := map[string]int{}
-	for _, run := range newest {
-		encoders[run.Name] += run.Encoders
+	for i := range s.Channels {
+		if run, ok := leftBy[s.Channels[i].Name]; ok {
+			_, restarted := encoders[run.Name]
+			revoked := !slices.ContainsFunc(s.Ingests, func(i Ingest) bool { return i.Name == run.Name })
+			s.Channels[i].noteLostIngest(run, restarted || revoked)
+		}
 	}
 	for i := range s.Ingests {
 		count, heard := encoders[s.Ingests[i].Name]
 		s.Ingests[i].Encoders, s.Ingests[i].Problem = count, either(heard, "", reachesNoGateway)
 	}
 	slices.SortStableFunc(s.Ingests, func(a, b Ingest) int { return trueFirst(a.Problem != "", b.Problem != "") })
+}
+
+// noteLostIngest takes a process that had the channel when it was last heard. That is over once video has come by another way.
+func (c *Channel) noteLostIngest(run vitals.Ingest, dealtWith bool) {
+	cameSince := c.pulse.Next > 0 && (c.pulse.AgeMs < silentMs || c.pulse.AgeMs+deadlines.Gap.Milliseconds()+silentMs < run.AgeMs)
+	timedOutThen := !dealtWith && c.lostMs > 0 && int64(c.lostMs+c.lostMs/50)+playlist.OffAir.Milliseconds() > run.AgeMs
+	if !cameSince && (c.Live || timedOutThen) {
+		c.lostIngest = run.Name
+	}
 }
 
 // diagnoseIngests says nothing while no gateway serves, since only gateways hear them.

@@ -82,6 +82,11 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 	return node
 }
 
+// LedgersReached counts the ledger nodes that answered.
+func (s *Summary) LedgersReached() int {
+	return len(namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return n.Name, n.Problem != noAnswer }))
+}
+
 // addReports adds what only gateways know: waits, and who is connected.
 func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	var recent []vitals.Traffic
@@ -175,7 +180,7 @@ func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 		p := r.Feeds[c.Name]
 		c.StallMs = max(c.StallMs, p.StallMs)
 		if p.PausedMs > 0 {
-			c.pausedAt, c.pulse.PausedMs = gateway, p.PausedMs
+			c.pausedAt, c.pulse.PausedMs, c.pulse.PausedIngest = gateway, p.PausedMs, p.PausedIngest
 		}
 		if p.Next > c.pulse.Next {
 			c.pulse.Next, c.pulse.AgeMs = p.Next, p.AgeMs

@@ -48,6 +48,7 @@ func (r *Reader) readRecorders(ctx context.Context, s *Summary) {
 			answers = append(answers, answer)
 		}
 	}
+	s.RecordersUnread = cmp.Or(answers...) == nil
 	s.addRecorders(answers...)
 }
 

@@ -86,17 +86,31 @@ func (s *Summary) writeReleases(w io.Writer, rows int) {
 	table(w, rows, "ROLE\tRELEASE\tKNOWS VERSION\tNODES", groupByRelease(s.Versions.Nodes), func(n NodeRelease) []any {
 		return []any{n.Role, describeRelease(n.Release) + either(n.Mismatch == "", "", ", "+n.Mismatch), either(n.Knows == 0, "-", fmt.Sprint(n.Knows)), n.Name}
 	})
+	workers := s.workersByRelease()
+	table(w, rows, "WORKERS' RELEASE\tCONNECTED", slices.Sorted(maps.Keys(workers)), func(release string) []any { return []any{release, workers[release]} })
+}
+
+func (s *Summary) workersByRelease() map[string]int {
 	workers := map[string]int{}
 	for _, worker := range s.Workers {
 		if worker.Gateways > 0 {
 			workers[describeRelease(worker.Release)]++
 		}
 	}
-	table(w, rows, "WORKERS' RELEASE\tCONNECTED", slices.Sorted(maps.Keys(workers)), func(release string) []any { return []any{release, workers[release]} })
+	return workers
 }
 
-// describeUpgrade is empty unless some node knows a later version than the active one.
-func (v Versions) describeUpgrade() string {
+// Releases has a row for each of the network's own nodes, and then one for the connected workers of each release.
+func (s *Summary) Releases() []NodeRelease {
+	rows, workers := slices.Clone(s.Versions.Nodes), s.workersByRelease()
+	for _, release := range slices.Sorted(maps.Keys(workers)) {
+		rows = append(rows, NodeRelease{Role: "worker", Name: fmt.Sprint(workers[release], " connected"), Release: release, Connected: true})
+	}
+	return rows
+}
+
+// DescribeUpgrade is empty unless some node knows a later version than the active one.
+func (v Versions) DescribeUpgrade() string {
 	upgraded := len(namesOf(v.Nodes, func(n NodeRelease) (string, bool) { return n.Name, n.Knows > v.Active }))
 	if upgraded == 0 {
 		return ""

@@ -16,9 +16,11 @@ type Summary struct {
 	State  State   `json:"state"`
 	Alerts []Alert `json:"alerts"`
 	// Unread says that the ledger has not answered, so only the states of its nodes are known.
-	Unread bool   `json:"ledger_unread,omitempty"`
-	Round  uint64 `json:"round"`
-	Totals Totals `json:"totals"`
+	Unread bool `json:"ledger_unread,omitempty"`
+	// RecordersUnread says that no ledger node could say which recorders there are.
+	RecordersUnread bool   `json:"recorders_unread,omitempty"`
+	Round           uint64 `json:"round"`
+	Totals          Totals `json:"totals"`
 	// LastMinute covers the gateways that answered.
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
@@ -87,6 +89,16 @@ type Channel struct {
 	lostMs uint64
 	// pausedAt names the gateway whose pause is in pulse.
 	pausedAt string
+	// lostIngest names the process that had its encoder, if that has failed since.
+	lostIngest string
+}
+
+// State is what its row shows, while the network is up.
+func (c Channel) State() string {
+	if c.Suspended {
+		return "suspended"
+	}
+	return cmp.Or(c.Condition, either(c.Live, "live", "off air"))
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.

@@ -35,7 +35,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
 	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
 	fmt.Fprintf(w, "The network's fund has %d, has repaid %d, and owes %d, of which %d waits for approval.\n", t.Balance, t.Repaid, t.Owed, t.Unapproved)
-	fmt.Fprint(w, s.Versions.describeUpgrade())
+	fmt.Fprint(w, s.Versions.DescribeUpgrade())
 
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
 		if !g.Answered {

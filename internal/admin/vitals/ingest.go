@@ -7,4 +7,6 @@ type Ingest struct {
 	Run      string `json:"run"`
 	Encoders int    `json:"encoders"`
 	AgeMs    int64  `json:"age_ms"`
+	// Left has the channels whose segments stopped together with its check-ins.
+	Left []string `json:"left,omitempty"`
 }

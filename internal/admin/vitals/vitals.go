@@ -59,11 +59,13 @@ type Pulse struct {
 	// PausedMs is how long the gateway did not run, if it had the channel then. Resumed says that video has since come as usual.
 	PausedMs int64 `json:"paused_ms,omitempty"`
 	Resumed  bool  `json:"resumed,omitempty"`
+	// PausedIngest names the channel's ingest process, if the pause was that one's.
+	PausedIngest string `json:"paused_ingest,omitempty"`
 }
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", "broke-off", "paused" for what came of the gateway's own pause, or the code of a refusal.
+	// Kind is "gap", "damage", "broke-off", "paused" or "ingest-paused" for what came of a pause, or the code of a refusal.
 	Kind  string `json:"kind"`
 	Cause string `json:"cause"`
 	// Count is how often it has happened since the cause was another.

@@ -102,6 +102,7 @@ type channel struct {
 // Its zero value is ready, and any goroutine may call it.
 type Channels struct {
 	Troubles ingest.Troubles
+	Ingests  Ingests
 	// AskEncoders, if set, reaches the playlist groups' leaders, and gives up by itself.
 	AskEncoders func(context.Context, *pb.EncoderReports) (*pb.AirStatuses, error)
 
@@ -129,7 +130,7 @@ func (c *Channels) Note(d *Decision) {
 	incident := c.keep(s, d.Source)
 	c.noteSource(d, s.keyframeInterval)
 	if incident && logLimit.Allow() {
-		i := s.describe(s.Decided)
+		i := s.describe(s.Decided, c.Ingests.napsOf(s.channel))
 		slog.Warn("a segment was slow or incomplete", "channel", s.channel, "position", i.Position, "outcome", i.Outcome,
 			"late_ms", i.LateMs, "wait_ms", i.WaitMs, "cause", i.Cause)
 	}

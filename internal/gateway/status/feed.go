@@ -20,10 +20,11 @@ const (
 
 func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	recent, incidents := c.of(name, now)
+	ingestNaps := c.Ingests.napsOf(name)
 	for _, s := range incidents {
-		health.Incidents = append(health.Incidents, s.describe(now))
+		health.Incidents = append(health.Incidents, s.describe(now, ingestNaps))
 	}
-	paused := c.longPauses()
+	paused := c.longPauses().with(ingestNaps)
 	for _, t := range c.Troubles.Of(name) {
 		health.Troubles = append(health.Troubles, describeTrouble(t, paused))
 	}
@@ -36,15 +37,16 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 // describeAll adds each channel's newest trouble and its pulse to a report.
 func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.Pulse{}
-	paused := c.longPauses()
+	own := c.longPauses()
 	for name, t := range c.Troubles.Recent() {
-		report.Troubles[name] = describeTrouble(t, paused)
+		report.Troubles[name] = describeTrouble(t, own.with(c.Ingests.napsOf(name)))
 	}
 	c.mu.Lock()
 	names := slices.Collect(maps.Keys(c.channels))
 	c.mu.Unlock()
 	for _, name := range names {
 		recent, _ := c.of(name, now)
+		paused := own.with(c.Ingests.napsOf(name))
 		var p vitals.Pulse
 		for _, s := range recent {
 			if s.position >= p.Next {
@@ -55,7 +57,7 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 			}
 		}
 		if n, ok := paused.before(now, knownFor); ok && len(recent) > 0 && recent[0].ingested.Before(n.to) {
-			p.PausedMs = n.slept.Milliseconds()
+			p.PausedMs, p.PausedIngest = n.slept.Milliseconds(), n.ingest
 			p.Resumed = slices.ContainsFunc(recent, func(s *segment) bool { return !s.Result.Gap && s.ingested.Sub(n.to) > aftermath })
 		}
 		if p.StallMs = c.stallMs(name, timeline(recent, now), paused, now); p.Next > 0 {
@@ -64,15 +66,18 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 	}
 }
 
-// symptoms are the kinds of trouble that a gateway's own pause can cause, and whose words would blame another.
+// symptoms are the kinds of trouble that a pause of the gateway or of an ingest process can cause, and whose words would blame another.
 var symptoms = map[string]string{
 	"broke-off": "the encoder's connection did not outlast that", "damage": "part of the video was lost",
 	"unavailable": "it lost touch with the network", "no-workers": "it lost touch with its workers", "too-late": "a segment came too late",
 }
 
 func describeTrouble(t ingest.Trouble, paused longPauses) vitals.Trouble {
-	if n, ok := paused.before(t.At, aftermath); ok && symptoms[t.Kind] != "" {
-		t.Kind, t.Cause = "paused", pausedFor(n.slept)+", and "+symptoms[t.Kind]
+	switch n, ok := paused.before(t.At, aftermath); {
+	case ok && n.ingest != "" && (symptoms[t.Kind] != "" || t.Kind == "gap"):
+		t.Kind, t.Cause = "ingest-paused", n.String()+", and video was lost"
+	case ok && symptoms[t.Kind] != "":
+		t.Kind, t.Cause = "paused", n.String()+", and "+symptoms[t.Kind]
 	}
 	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }

@@ -62,7 +62,7 @@ func (s *segment) outcome() string {
 	return "listed"
 }
 
-func (s *segment) describe(now time.Time) vitals.Incident {
+func (s *segment) describe(now time.Time, ingestNaps []nap) vitals.Incident {
 	ms := func(t time.Time) int64 { return t.Sub(s.ingested).Milliseconds() }
 	stages, attempts := s.stages(), s.Attempts
 	if now.Sub(s.Decided) < secretFor {
@@ -70,7 +70,7 @@ func (s *segment) describe(now time.Time) vitals.Incident {
 	}
 	i := vitals.Incident{
 		Time: s.ingested.UTC().Truncate(time.Millisecond), Position: uint64(s.position), Outcome: s.outcome(),
-		Cause: s.cause(stages, attempts), LateMs: s.late.Milliseconds(), WaitMs: ms(s.Decided),
+		Cause: s.cause(stages, attempts, s.ingestPause(ingestNaps)), LateMs: s.late.Milliseconds(), WaitMs: ms(s.Decided),
 		Stages: vitals.Stages{
 			Lease: stages[0].Milliseconds(), Rescue: stages[rescue].Milliseconds(), Compute: stages[compute].Milliseconds(),
 			Lodge: stages[3].Milliseconds(), Copy: stages[4].Milliseconds(), Commit: stages[5].Milliseconds(),
@@ -86,8 +86,18 @@ func (s *segment) describe(now time.Time) vitals.Incident {
 	return i
 }
 
+// ingestPause sums up the naps that held the segment back, or left a backlog before it.
+func (s *segment) ingestPause(naps []nap) (sum nap) {
+	for _, n := range naps {
+		if n.from.Before(s.Decided) && n.to.Add(aftermath).After(s.ingested.Add(-s.late-s.duration)) {
+			sum.ingest, sum.slept = n.ingest, sum.slept+n.slept
+		}
+	}
+	return sum
+}
+
 // cause names whatever took the most time. It names no worker, since a channel's owner may read it.
-func (s *segment) cause(stages [len(steps)]time.Duration, attempts []scheduler.Trace) string {
+func (s *segment) cause(stages [len(steps)]time.Duration, attempts []scheduler.Trace, ingestPause nap) string {
 	wait, longest := s.wait(), slices.Max(stages[:])
 	took := func(d time.Duration) string { return fmt.Sprintf("%.1f s", d.Seconds()) }
 	var cause string
@@ -97,7 +107,9 @@ func (s *segment) cause(stages [len(steps)]time.Duration, attempts []scheduler.T
 	case s.late+wait < slow:
 		return "its ladder was trimmed, because workers, the link or memory were short"
 	case s.paused >= (s.late+wait)/2:
-		cause = pausedFor(s.paused)
+		cause = nap{slept: s.paused}.String()
+	case ingestPause.slept >= (s.late+wait)/2:
+		return ingestPause.String() // The result names the step at which its time ran out, which is not at fault.
 	case s.late > longest:
 		cause = "its last byte reached the gateway " + took(s.late) + " late; check the encoder and its uplink"
 	case steps[stage].blame != "":

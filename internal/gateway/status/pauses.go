@@ -21,11 +21,19 @@ const (
 type nap struct {
 	from, to time.Time
 	slept    time.Duration
+	// ingest names the process, if it is not the gateway.
+	ingest string
 }
 
-func pausedFor(d time.Duration) string {
-	return fmt.Sprintf("the gateway was paused, or had no CPU, for %.1f s", d.Seconds())
+func (n nap) String() string {
+	who := "the gateway"
+	if n.ingest != "" {
+		who = "its ingest process, " + n.ingest + ","
+	}
+	return fmt.Sprintf("%s was paused, or had no CPU, for %.1f s", who, n.slept.Seconds())
 }
+
+func (n nap) isShort() bool { return n.slept < leastPause }
 
 type pauses struct {
 	// The last reading of both clocks.
@@ -39,7 +47,7 @@ func (p *pauses) observe(now time.Time, awake time.Duration) {
 	if !now.After(p.at) {
 		return
 	}
-	n := nap{p.at, now, now.Sub(p.at) - (awake - p.awake)}
+	n := nap{from: p.at, to: now, slept: now.Sub(p.at) - (awake - p.awake)}
 	p.at, p.awake = now, awake
 	if last := len(p.naps) - 1; n.from.IsZero() || n.slept < leastNap {
 		return
@@ -72,7 +80,14 @@ type longPauses []nap
 func (c *Channels) longPauses() longPauses {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.pauses.naps), func(n nap) bool { return n.slept < leastPause })
+	return slices.DeleteFunc(slices.Clone(c.pauses.naps), nap.isShort)
+}
+
+// with adds those of an ingest process's naps that are long.
+func (l longPauses) with(naps []nap) longPauses {
+	all := slices.Concat(l, slices.DeleteFunc(slices.Clone(naps), nap.isShort))
+	slices.SortFunc(all, func(a, b nap) int { return a.from.Compare(b.from) })
+	return all
 }
 
 // before returns the last that began before a time, and ended less than so long before it.

@@ -19,7 +19,7 @@ import (
 )
 
 // Handler answers `tombola status`, the console and other gateways until ctx ends.
-func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, ingests *Ingests, awake func() time.Duration) http.Handler {
+func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, port *transport.Server, channels *Channels, awake func() time.Duration) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
 	observe := func() { channels.Slept(time.Now(), awake()) }
@@ -43,7 +43,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		for peer, build := range port.Builds() {
 			report.Releases[peer.Key] = build.Release
 		}
-		report.Ingests = ingests.describe()
+		report.Ingests = channels.Ingests.describe()
 		return report
 	}
 	forPeers := vitals.WithNotes(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), watch.PassNotes)

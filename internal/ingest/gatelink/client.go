@@ -12,7 +12,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -152,13 +151,4 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 func (c *Client) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
 	answer, err := ask(ctx, c, channel, callReadPlaylist, channel)
 	return answer.view(), err
-}
-
-// CheckIn tells one gateway that the process is there. It fails if none answers, or if they have no version in common.
-func (c *Client) CheckIn(ctx context.Context, process CheckIn) error {
-	answer, err := ask(ctx, c, c.ownRoute, callCheckIn, process)
-	if err == nil && answer.Version < version.Oldest {
-		return fmt.Errorf("a gateway knows only version %d, and this build speaks %d and later; upgrade the gateways first", answer.Version, version.Oldest)
-	}
-	return err
 }

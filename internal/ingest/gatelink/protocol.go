@@ -149,6 +149,8 @@ type CheckIn struct {
 	// Run tells apart two processes of one name, as during a hand-over.
 	Run      string `json:"run"`
 	Encoders int    `json:"encoders"`
+	// SleptMs is how long it has been paused, in all.
+	SleptMs int64 `json:"slept_ms,omitempty"`
 }
 
 type checkedIn struct {

@@ -45,6 +45,8 @@ type Server struct {
 	Intake *ingest.Server
 	// OnCheckIn is told of each, with the name of its ingest process.
 	OnCheckIn func(name string, c CheckIn)
+	// OnSegment is told of each that an ingest process begins to send.
+	OnSegment func(name, channel string)
 	// Health fails while the gateway is cut off. An ingest process that reaches only such gateways is cut off too.
 	Health func() error
 }
@@ -130,6 +132,9 @@ func (s *Server) Identify(r *http.Request) (encoder ingest.Request, local bool, 
 		return encoder, false, fmt.Errorf("%w: the request does not name its encoder: %w", ingest.ErrUnauthorized, err)
 	}
 	peer := transport.PeerOf(r.Context())
+	if peer.Role == proof.RoleIngest {
+		s.OnSegment(peer.Name, ingest.ChannelOf(encoder.StreamKey))
+	}
 	return encoder, peer.Role == proof.RoleGateway && peer.Name == s.Name, nil
 }
 
