@@ -138,7 +138,9 @@ export class Feed {
     const [playlist, next] = [this.#playlist, this.#next];
     if (!playlist || next === undefined) return 0;
     const gone = Math.max(playlist.first - next, 0) * segmentSeconds;
-    const listed = secondsOf(playlist.entries.filter(({ position }) => position >= next));
+    const listed = secondsOf(
+      playlist.entries.filter(({ position }) => position >= next && position !== this.#completed),
+    );
     return gone + Math.max(listed - (this.#open?.seconds ?? 0), 0);
   }
 

@@ -13,4 +13,6 @@
 
 **Tests.** `TestThePlayerOfARecordingSuitsPhonesSmallFramesAndKeys`, `TestALinkKeepsItsMomentAndItsTokenAndLeadsBackToLive`. Each case failed before.
 
+One more showed when `TestPlayerSaysWhyNothingPlaysAndGoesBackToLive` failed once on crowded cores: "Back to live" came and went again for a paused viewer. For one tick, a segment that had just come counted both as in hand and as still to fetch. The first guess, that the lag dips, was wrong: keeping the button once shown failed that test every time.
+
 **Cost.** None.
