@@ -623,6 +623,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Deleted channels counted for ever, and idle ones lay outside `memory_mb`](bugs/staff/channels-are-kept-for-ever.md)
 - [A console answered for up to 4 s after its key was revoked](bugs/staff/console-answers-after-its-revocation.md)
 - [The console's false sentences](bugs/staff/console-false-sentences.md)
+- [The console lacked releases and a search by state](bugs/staff/console-lacks-what-the-manual-promises.md)
+- [Without a quorum, the console said that there were no recorders](bugs/staff/console-lists-no-recorders-in-an-outage.md)
 - [The console named the wrong account as running dry](bugs/staff/console-prices-by-a-guess.md)
 - [A customer that kept changing its channel kept staff from suspending it](bugs/staff/customer-holds-off-suspension.md)
 - [On a busy machine, `tombola dev` killed a ledger node as it stopped](bugs/staff/dev-kills-its-ledger.md)
@@ -631,12 +633,15 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A config file with an empty section started a node on its defaults](bugs/staff/empty-config-sections-start.md)
 - [An empty `gateway.http` listened on every interface](bugs/staff/empty-http-listens-everywhere.md)
 - [A fresh gateway had no metric for refusals](bugs/staff/first-refusal-has-no-metric.md)
+- [A frozen gateway made ingest processes look dead](bugs/staff/frozen-gateway-hides-ingest-processes.md)
 - [`funds.empty` came twice within seconds](bugs/staff/funds-event-twice.md)
 - [Gaps made no event, and other events died with a gateway](bugs/staff/gap-without-event.md)
 - [A gateway's pause was put down to its encoders](bugs/staff/gateway-pause-blamed-on-encoders.md)
 - [A follower with a hung disk fired no alert](bugs/staff/hung-follower-fires-no-alert.md)
 - [An id from a Windows file funded an invoice again](bugs/staff/id-from-a-windows-file-funds-again.md)
 - [An idle worker blamed its own link for the ledger's outage](bugs/staff/idle-worker-blames-its-link.md)
+- [A dead ingest process was blamed on the customer's encoder](bugs/staff/ingest-failure-blamed-on-encoders.md)
+- [An ingest process's pause was blamed on the ledger](bugs/staff/ingest-pause-blamed-on-the-ledger.md)
 - [A customer's changes of signing keys were not paced](bugs/staff/key-changes-are-not-paced.md)
 - ["Lasts" counted money that was spent](bugs/staff/lasts-counts-spent-escrow.md)
 - [Leads from the tests of clients](bugs/staff/leads-in-clients.md)
@@ -783,11 +788,16 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The player froze when its chosen quality left the ladder](bugs/viewers/player-keeps-removed-quality.md)
 - [The player froze while a higher rendition was listed](bugs/viewers/player-only-steps-down.md)
 - [The player paused itself for good](bugs/viewers/player-pauses-itself.md)
+- [The link that pins the key dropped the token and the moment](bugs/viewers/player-pin-drops-the-token.md)
 - [The player played old video again after an outage of the ledger](bugs/viewers/player-replays-after-outage.md)
+- [A recording that failed to load was said to have ended](bugs/viewers/player-says-a-failed-recording-has-ended.md)
 - [The player showed one segment's proof while it played others](bugs/viewers/player-shows-old-proof.md)
 - [The player did not say that the connection was too slow](bugs/viewers/player-silent-on-a-slow-link.md)
+- [Small faults of the player](bugs/viewers/player-small-faults-in-recordings.md)
 - [On "Sound only", the player missed a broadcast without sound](bugs/viewers/player-sound-only-misses-a-broadcast.md)
 - [The player stopped at a proxy's refusal, though other gateways had the video](bugs/viewers/player-stops-at-a-4xx.md)
+- [A viewer who had rewound was stranded in the recording](bugs/viewers/player-strands-a-rewound-viewer.md)
+- [On a phone, a tap pressed a control that had faded](bugs/viewers/player-tap-presses-a-faded-control.md)
 - [A channel that had just been made private was served without a token](bugs/viewers/private-channel-is-served-without-a-token.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
