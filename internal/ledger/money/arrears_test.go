@@ -72,7 +72,7 @@ func TestArrearsArePaidOnceFromTheNextMoneyWithNoGateway(t *testing.T) {
 		funding.RequestId, funding.Account = w.id(), "dry"
 		w.must(admin, funding)
 		require.NoError(t, w.m.Restore(w.m.Snapshot()))
-		w.sale("g0", order)
+		require.True(t, w.sale("g0", order).InArrears, "a gateway whose answer was lost would order it again")
 		w.advance(1)
 		w.awaitRefunds()
 		a := w.account("dry")
@@ -125,4 +125,6 @@ func TestARepeatedReportGetsItsFirstAnswer(t *testing.T) {
 		w.advance(2)
 		require.NoError(t, w.m.Restore(w.m.Snapshot()))
 	}
+	report.Voids[0].Slices[0].Offset = 500
+	require.Len(t, w.must(gateway("g0"), report).(*pb.ReportResponse).TooLate, 2, "other voids under the same sequence are no repeat")
 }

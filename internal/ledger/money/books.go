@@ -52,6 +52,8 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 		switch b, err := s.sell(r.Run, order); {
 		case err != nil:
 			sale.Refusal = err.Error()
+		case b != nil && b.ForArrears:
+			sale.NoFunds, sale.InArrears = true, true
 		case b == nil:
 			sale.NoFunds, sale.InArrears = true, s.keepAsArrears(r.Run, order)
 		default:

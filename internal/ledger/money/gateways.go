@@ -10,6 +10,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -120,19 +121,24 @@ func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 		s.announce(g, incarnation.Start)
 	}
 	if r.Sequence > incarnation.Sequence {
-		if incarnation.Sequence, incarnation.Answer = r.Sequence, nil; s.since(version5) {
+		if incarnation.Sequence = r.Sequence; s.since(version5) {
 			incarnation.Unsettled = r.Unsettled
 		}
 		s.tally(r.Tallies)
 		s.countPassed(r.Passed)
 	}
-	answer := s.void(r.Run, r.Voids)
-	if s.since(version7) && r.Sequence > 0 && r.Sequence == incarnation.Sequence {
-		// A repeat's books may have been paid out since, and their voids would then seem to have come too late.
-		incarnation.Answer = cmp.Or(incarnation.Answer, answer)
-		return incarnation.Answer
+	return s.voidOnce(incarnation, r)
+}
+
+// voidOnce gives a repeat its first answer. Its books may have been paid out since, and their voids would then seem to have come too late.
+func (s *state) voidOnce(incarnation *moneyv1.Runs_Run, r *pb.ReportRequest) *pb.ReportResponse {
+	if !s.since(version7) || len(r.Voids) == 0 || r.Sequence == 0 || r.Sequence < incarnation.Sequence {
+		return s.void(r.Run, r.Voids)
 	}
-	return answer
+	if hash := proof.Sum(encode(r)); !bytes.Equal(hash[:], incarnation.Answered) {
+		incarnation.Answered, incarnation.Answer = hash[:], s.void(r.Run, r.Voids)
+	}
+	return incarnation.Answer
 }
 
 func (s *state) countPassed(all []*pb.ReportRequest_Passed) {

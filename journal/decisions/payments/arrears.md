@@ -21,6 +21,8 @@ When the account gets money, in its deposit or its reserve, the ledger fills the
 
 **A wrong first version** paid arrears before it collected the fund's advance, so that workers came first. An advance that is left over comes back through the deposit, and the tenant's own arrears would have taken it. `TestAnAdvanceThatIsLeftOverPaysNoArrears` keeps the order.
 
+**A second mistake** was found by a tester. A repeated order whose arrears had been paid meanwhile got that book as a sale. Its gateway found it too near its draw, and ordered again, so the worker was paid twice. Such a book now says what it is for, and the repeat gets the first answer.
+
 **What it costs.** A list in the snapshot, and a field on accounts. A dry account gets no new jobs, so the list is bounded by what it had in flight.
 The worker gets no ticket for arrears. Its operator's statement counts them as issued, and as bad luck until they are paid.
 Until the upgrade is final the ledger keeps none, and a new gateway asks for no advance, so such a debt waits in memory for a deposit.

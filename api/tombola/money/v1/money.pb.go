@@ -2372,8 +2372,9 @@ type Runs_Run struct {
 	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	// From its newest report: the first draw for which it may have more voids, or 0.
 	Unsettled uint64 `protobuf:"varint,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	// Since version 7: the answer to its newest report, for a repeat of that.
+	// Since version 7: the answer to its newest report that had voids, and that report's hash, for a repeat of it.
 	Answer        *v1.ReportResponse `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answered      []byte             `protobuf:"bytes,6,opt,name=answered,proto3" json:"answered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2439,6 +2440,13 @@ func (x *Runs_Run) GetUnsettled() uint64 {
 func (x *Runs_Run) GetAnswer() *v1.ReportResponse {
 	if x != nil {
 		return x.Answer
+	}
+	return nil
+}
+
+func (x *Runs_Run) GetAnswered() []byte {
+	if x != nil {
+		return x.Answered
 	}
 	return nil
 }
@@ -2615,16 +2623,17 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"X\n" +
 	"\vUnpaidOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
-	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\x8f\x02\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\xab\x02\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xbc\x01\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xd8\x01\n" +
 	"\x03Run\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tombola.v1.StartRunRequestR\x05start\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x1c\n" +
 	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\x122\n" +
-	"\x06answer\x18\x05 \x01(\v2\x1a.tombola.v1.ReportResponseR\x06answer\"H\n" +
+	"\x06answer\x18\x05 \x01(\v2\x1a.tombola.v1.ReportResponseR\x06answer\x12\x1a\n" +
+	"\banswered\x18\x06 \x01(\fR\banswered\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xc9\x01\n" +
