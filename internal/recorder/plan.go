@@ -19,6 +19,8 @@ const (
 	grace = time.Minute + 5*time.Second
 	// longestRecording ends that of a channel that never goes off air. The next begins with the next segment.
 	longestRecording = 24 * time.Hour
+	// mostGapsInAHole bounds a plan's memory, however far positions jump.
+	mostGapsInAHole = proof.Position(longestRecording / (nominalMs * time.Millisecond))
 	// A pack takes no more segments once it has maxPackBytes.
 	maxPackBytes = 64 << 20
 )
@@ -196,6 +198,7 @@ func (p *plan) loseUntil(until recording.Cursor) {
 	if p.next.RestoreEpoch < until.RestoreEpoch {
 		until = p.next.Next()
 	}
+	until.Position = min(until.Position, p.next.Position+mostGapsInAHole)
 	for p.next.Before(until) {
 		// Nobody knows what became of the timestamps meanwhile.
 		lost := recording.Entry{Cursor: p.next, DurationMs: nominalMs, Gap: proof.GapLost, Discontinuity: p.next.Next() == until}

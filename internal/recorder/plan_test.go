@@ -22,3 +22,12 @@ func TestAPackEndsWhenItIsFullAndARecordingAfterADay(t *testing.T) {
 	last := planPack(old, queue, &view{clock: 1}, maxPackBytes)
 	require.Equal(t, []any{2, true}, []any{len(last.steps), last.ends})
 }
+
+func TestAHoleOfAnyLengthTakesADayOfGapsAtMost(t *testing.T) {
+	far := &segment{place: inMemory}
+	far.entry.Position = 200_000
+	p := planPack(new(recording.Head), []*segment{far}, &view{clock: 1}, 1)
+	require.Equal(t, 43_200+1, len(p.steps))
+	require.True(t, p.steps[len(p.steps)-2].entry.Discontinuity)
+	require.Equal(t, far.cursor().Next(), p.next)
+}

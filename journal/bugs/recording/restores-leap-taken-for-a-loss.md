@@ -4,8 +4,8 @@ A tester restored a ledger on air, soon after [feeds were given forgotten entrie
 
 **Cause.** A restore's leap forgets the backup's entries as an outage's does, so feeds had them, under the new epoch. A recorder fills the positions between two entries of one epoch with gaps.
 
-**Fix.** A restore's leap also drops the forgotten entries.
+**Fix.** A restore's leap also drops the forgotten entries. And no hole gets more than a day of gaps, whatever a feed says.
 
-**Test.** `TestAFeedHasNothingFromBeforeARestore`.
+**Test.** `TestAFeedHasNothingFromBeforeARestore` and `TestAHoleOfAnyLengthTakesADayOfGapsAtMost`.
 
-**Cost.** None.
+**Cost.** `lost_segments` counts at most 43,200 for one hole.
