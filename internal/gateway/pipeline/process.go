@@ -139,6 +139,9 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 		return nil, err
 	}
 	channel, view, err := p.asBroadcast(ctx, &in.Header, channel)
+	if errors.Is(err, playlist.ErrFenced) && !p.genuine(in, first) {
+		err = errUnsigned(in.Header.Channel)
+	}
 	if err != nil {
 		return nil, err
 	}
