@@ -159,10 +159,8 @@ func TestAPunctualFileThatAPausedGatewayHeldIsToldThatItIsAGap(t *testing.T) {
 		var background sync.WaitGroup
 		background.Go(func() { n.inflict(pause, 1, 7*time.Second) })
 		time.Sleep(2 * time.Second)
-		g, w := n.gateway(1), httptest.NewRecorder()
-		background.Go(func() {
-			g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+key+"/1.ts", bytes.NewReader(piece(1, 2000))))
-		})
+		var w *httptest.ResponseRecorder
+		background.Go(func() { w = n.putAt(1, "1.ts", 1) })
 		time.Sleep(2 * time.Second)
 		n.expectStatus(http.StatusOK, 0, 2)
 		background.Wait()

@@ -89,7 +89,7 @@ func (h *Handler) entry(r *viewers.Request, number string) (*playlist.View, *pla
 	if err != nil {
 		return nil, nil, err
 	}
-	if entry := entryAt(p.view, position); entry != nil && !entry.Gap() {
+	if entry := p.view.EntryAt(position); entry != nil && !entry.Gap() {
 		return p.view, entry, nil
 	}
 	return nil, nil, errNoSegment

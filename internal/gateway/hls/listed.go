@@ -70,7 +70,7 @@ func (h *Handler) stillShows(channel string, view *playlist.View, currentAt play
 		return false
 	}
 	var listedUntil playlist.Time
-	if entry := entryAt(view, wanted.position); entry != nil {
+	if entry := view.EntryAt(wanted.position); entry != nil {
 		listedUntil = entry.Until
 	} else if wanted.position < view.First {
 		return true // It is gone for good.

@@ -85,18 +85,6 @@ func (p *page) rung(rendition string) int {
 // mayWait applies the rule that _HLS_msn is at most two past the last segment.
 func (p *page) mayWait(position proof.Position) bool { return position <= p.view.Next()+1 }
 
-// entryAt returns a position that is listed or was lately, or nil.
-func entryAt(view *playlist.View, position proof.Position) *playlist.Entry {
-	entries, i := view.Entries, position-view.First
-	if position < view.First {
-		entries, i = view.Removed, i+proof.Position(len(view.Removed))
-	}
-	if i >= proof.Position(len(entries)) {
-		return nil
-	}
-	return &entries[i]
-}
-
 // pages remembers the last page that was read of each channel.
 type pages struct {
 	mu         sync.Mutex
