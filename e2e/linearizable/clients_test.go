@@ -177,7 +177,8 @@ func (c *customer) buy(ctx context.Context, buyer int) (buy, error) {
 
 func (c *customer) void(ctx context.Context, b buy, t int) error {
 	called, run := now(), c.run.Key()
-	reply, err := c.gateway.Report(ctx, &pb.ReportRequest{Run: run[:], Sequence: 1, Voids: []*pb.ReportRequest_Voids{
+	// Each call has its own sequence, as a gateway's has. With an earlier one's it could be a repeat, and get that answer.
+	reply, err := c.gateway.Report(ctx, &pb.ReportRequest{Run: run[:], Sequence: uint64(called), Voids: []*pb.ReportRequest_Voids{
 		{Book: b.id[:], Slices: []*pb.Slice{{Offset: uint64(t) * ticketPrice, Size: ticketPrice}}},
 	}})
 	late := len(reply.GetTooLate()) > 0
