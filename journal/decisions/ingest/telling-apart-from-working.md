@@ -50,3 +50,17 @@ Four guesses were wrong.
 - I trusted a record's age. The group's clock stands still in an outage, so a broadcast seemed to have begun after the files that it had lost. Records now age by the leaders' wall clocks. If those are wrong, a file can wait too long or not long enough for a missing one.
 
 Making gaps of positions with no file, and ageing records, begin with version 7. Until then, such a position's gap can wait for the next file's deadline.
+
+## On real processes
+
+The outside checker ran its mix of all faults for 76 s on three cores, with six new seeds. A gap is late if an answered read lacks it 6.5 s after it was sent.
+
+| Build | Late gaps | Late listings | Sources with neither |
+|---|---|---|---|
+| The last release | 3 of 95 | 0 of 6,931 | 0 of 5,770 |
+| This | 5 of 110 | 0 of 6,926 | 0 of 5,773 |
+
+So these runs show no gain: their seeds hardly met the faults that were mended. Three of the five were [in a paused gateway](../../bugs/ingest/segments-that-nobody-can-report.md), and showed within 250 ms of its waking.
+
+**The other two are open.** They were uploads that had been refused for funds, which gives a position back. The group's record has no refused files, so a new epoch takes them for lost, and makes their gaps with the next file that is listed.
+The record would have to keep the last refused file. `TestUploadsThatWereRefusedForFundsGetNoLateGapsFromTheNextOwner` is marked for it.

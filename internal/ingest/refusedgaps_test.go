@@ -1,0 +1,36 @@
+package ingest_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestUploadsThatWereRefusedForFundsGetNoLateGapsFromTheNextOwner(t *testing.T) {
+	const symptom, last = "refused files became gaps long after they came", 6
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	withUploads(t, func(u *uploads) {
+		u.submit = func(s submitted) error {
+			if number := s.UploadPart().File.Number; number > 0 && number < last {
+				return ingest.ErrNoFunds
+			}
+			return nil
+		}
+		u.send(0, 0)
+		for number := 1; number < last; number++ {
+			u.refused(number, http.StatusPaymentRequired)
+			time.Sleep(2 * time.Second)
+		}
+		u.group.servers.Delete("g1")
+		u.beside(member{u.group, 2}).ok(last, piece(last, 2000))
+		assert.Equal(u.t, []proof.Position{0, 1}, u.positions(), symptom)
+	})
+}
