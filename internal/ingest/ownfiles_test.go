@@ -168,3 +168,20 @@ func TestAPunctualFileThatAPausedGatewayHeldIsToldThatItIsAGap(t *testing.T) {
 		assert.Contains(t, w.Body.String(), "became a gap: the upload came in time")
 	})
 }
+
+func TestAClocksNumbersMakeNoGapsWhenNoFileIsMissing(t *testing.T) {
+	for lengthMs, numbers := range map[int][]int{1000: {80056, 80057, 80058, 80059, 80100, 80101}, 2000: {500, 502, 504, 506, 508, 510}} {
+		withUploads(t, func(u *uploads) {
+			var requests sync.WaitGroup
+			for i, number := range numbers {
+				if i == 3 {
+					time.Sleep(1200 * time.Millisecond)
+				}
+				requests.Go(func() { u.okAs(fmt.Sprintf("@1/%d.ts", number), piece(0, lengthMs)) })
+				time.Sleep(time.Duration(lengthMs) * time.Millisecond)
+			}
+			requests.Wait()
+			assert.Equal(u.t, []proof.Position{0, 1, 2, 3, 4, 5}, u.positions(), "%v", numbers)
+		})
+	}
+}

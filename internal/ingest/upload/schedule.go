@@ -36,11 +36,24 @@ func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 		return 0
 	case number <= last.Number:
 		count = byTime
-	case h.countsFiles():
+	case h.countsFiles() && (!resets || number-last.Number-1 <= uint64(h.lateness(arrived)/each)+maxOvertaken):
 		count = number - last.Number - 1
+	case resets: // Its numbers may be a clock's seconds, and the file only late.
+		named := time.Duration(min(number-last.Number, 1<<20)) * time.Second
+		count = min(count, uint64(max(named-each/2, 0)/each))
 	}
 	// A sender whose numbers and timestamps have both jumped cannot have lost more than it had the time to send.
 	return int(min(count, uint64(silence/each)+playlist.RememberedUploads))
+}
+
+// lateness returns how much of the time up to an arrival the broadcast's files do not fill.
+func (h *history) lateness(arrived time.Time) (late time.Duration) {
+	var media time.Duration
+	for _, e := range slices.Backward(h.run()) {
+		media += length(&e.File)
+		late = max(late, arrived.Sub(e.arrived)-media)
+	}
+	return late
 }
 
 // missingAtEnd returns how many files follow the cursor, up to the last that a closing playlist names.

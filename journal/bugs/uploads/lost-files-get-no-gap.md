@@ -7,6 +7,9 @@
 **Fix.** Each missing number is a gap, if the timestamps show a hole too. Where all files begin at one timestamp, the numbers alone count if they have gone one by one, and otherwise the time between arrivals.
 A closing playlist that names later files than came makes gaps of those.
 
-**Tests.** `TestEachFileThatIsLostOnItsWayIsAGap` and `TestAFilmsLastFilesAreGapsIfOnlyItsClosingPlaylistComes`. The simulation had excused files whose gateway died, slept or was cut off. It excuses none now.
+My first form of that made false gaps, which a tester found. With reset timestamps, files of 1 s that were named `%H%M%S` got 40 each minute, and files named by their seconds got one for being late.
+Numbers alone now count only if the sender had the time to make that many. Otherwise both the name, read as seconds, and the arrival must show the hole. A `%H%M%S` file that is late just as the minute changes still gets a false one.
+
+**Tests.** `TestAClocksNumbersMakeNoGapsWhenNoFileIsMissing`, `TestEachFileThatIsLostOnItsWayIsAGap` and `TestAFilmsLastFilesAreGapsIfOnlyItsClosingPlaylistComes`. The simulation had excused files whose gateway died, slept or was cut off. It excuses none now.
 
 **Cost.** A file that the encoder itself dropped, or that was refused as malformed or for room, is a gap too, where it was a discontinuity. A sender whose numbers and timestamps both jump gets as many gaps as it had the time to send, and 64 more.
