@@ -31,10 +31,10 @@ func isSource(rung proof.Profile) bool {
 }
 
 func appendParts(b []byte, view *playlist.View, position proof.Position, rendition, folder string) []byte {
-	parts, clock := view.PartsAt(position), partClock{rendition: rendition, target: partTarget(view, rendition)}
+	parts, clock := view.PartsAt(position), partClock{}
 	for i := range parts {
 		part := &parts[i]
-		b = fmt.Appendf(b, `#EXT-X-PART:DURATION=%s,URI="%s/%d.%d.ts"`, seconds(clock.advance(part)), folder, part.Position, part.Index)
+		b = fmt.Appendf(b, `#EXT-X-PART:DURATION=%s,URI="%s/%d.%d.ts"`, seconds(clock.advance(part, rendition)), folder, part.Position, part.Index)
 		if part.Find(rendition) == nil {
 			b = append(b, ",GAP=YES"...)
 		} else if isIndependent(part, rendition) {

@@ -109,13 +109,13 @@ func TestALowLatencyPlaylist(t *testing.T) {
 func TestAPartLastsUntilTheNextOnesFirstFrame(t *testing.T) {
 	o := newOrigin()
 	parts := o.parts(0, 6)
-	// At 25 frames a second, but part 2 has no picture, and part 3 ends off the grid. Part 2 is given the least that HLS allows, and part 3 gives that back.
-	for i, ticks := range []uint32{32400, 61200, 61200, 118770, 151170} {
+	// At 25 frames a second, but part 2 has no picture, and part 3 ends off the grid.
+	for i, ticks := range []uint32{32400, 61200, 61200, 91230, 123630} {
 		parts[i].Find("720p").EndTicks = ticks
 	}
 	o.show(playlist.View{Parts: parts[:5]})
 	durations := regexp.MustCompile(`DURATION=[\d.]+`).FindAllString(o.get("720p.ll.m3u8").Body.String(), -1)
-	require.Equal(t, "0.36 0.32 0.30601 0.33366 0.36", strings.ReplaceAll(strings.Join(durations, " "), "DURATION=", ""))
+	require.Equal(t, "0.36 0.32 0.00001 0.33366 0.36", strings.ReplaceAll(strings.Join(durations, " "), "DURATION=", ""))
 	for _, file := range []string{"720p.ll.m3u8", "240p.ll.m3u8"} {
 		require.Contains(t, o.get(file).Body.String(), "PART-HOLD-BACK=1.08\n#EXT-X-PART-INF:PART-TARGET=0.36\n")
 	}

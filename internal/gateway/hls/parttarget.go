@@ -7,39 +7,35 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file says how long parts are declared to be. HLS lets their target never change, and wants each from 85% of it to all of it.
-// See journal/decisions/viewers/part-target.md.
+// This file gives parts' durations as the ledger has them, and their target. See journal/decisions/viewers/part-target.md.
 
 const (
-	// usualTarget fits a third of a second of whole frames at 25 a second, at any higher rate, and at each multiple of 3.
-	usualTarget = 360 * mpegts.TicksPerMs
-	// At about 20 a second, parts last 350 and 300 ms, and the usual target is too long for the second kind.
-	leastNear20, targetNear20 = 346 * mpegts.TicksPerMs, 352 * mpegts.TicksPerMs
-	targetStep                = 40 * mpegts.TicksPerMs
-	leastPercent              = 85
+	// At 20 frames a second, parts last 350 and 300 ms, and the usual target is too long for the second kind.
+	longestAt20, targetAt20 = 350 * mpegts.TicksPerMs, 352 * mpegts.TicksPerMs
+	targetStep              = 40 * mpegts.TicksPerMs
 )
 
-// partTarget returns a rendition's, in ticks. It follows from the frame rate, which the shortest of
-// the recent segments' first parts shows: no part has more frames than a first one, and dropped frames only lengthen it.
+// partTarget returns a rendition's, in ticks. At the usual frame rates, parts are sealed to fit the usual target. At others it rises to cover them.
 func partTarget(view *playlist.View, rendition string) uint32 {
-	if transcoded := proof.Transcoded(view.Ladder); rendition == proof.AudioRendition && len(transcoded) > 0 {
-		return partTarget(view, transcoded[0].Name) + targetStep // It is cut where that one is, to a frame of its own.
-	}
-	var shortest uint32
+	var clock partClock
+	longest, at20 := uint32(0), true
 	for i := range view.Parts {
-		if part := &view.Parts[i]; part.Index == 0 && !part.Last {
-			if r := part.Find(rendition); r != nil && r.EndTicks > 0 && (shortest == 0 || r.EndTicks < shortest) {
-				shortest = r.EndTicks
-			}
-		}
+		part := &view.Parts[i]
+		ticks := clock.advance(part, rendition)
+		longest, at20 = max(longest, ticks), at20 && (part.Index > 0 || part.Last || ticks == longestAt20)
 	}
-	if leastNear20 <= shortest && shortest <= targetNear20 {
-		return targetNear20
+	covering := (longest + targetStep - 1) / targetStep * targetStep
+	switch {
+	case rendition == proof.AudioRendition:
+		return max(validate.AudioPartTarget, covering)
+	case at20 && longest == longestAt20:
+		return targetAt20
 	}
-	return max(usualTarget, (shortest+targetStep-1)/targetStep*targetStep)
+	return max(validate.UsualPartTarget, covering)
 }
 
 // appendPartTarget goes on with the line of EXT-X-SERVER-CONTROL, which is the same in all renditions.
@@ -51,26 +47,21 @@ func appendPartTarget(b []byte, view *playlist.View, rendition string) []byte {
 	return fmt.Appendf(b, ",PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s", seconds(3*longest), seconds(partTarget(view, rendition)))
 }
 
-// A partClock follows one rendition through the parts of a segment. Its times are from the segment's start.
-type partClock struct {
-	rendition           string
-	target              uint32
-	nominalTicks, ticks uint32
-}
+// A partClock follows one rendition through the parts of its segments. Both times are from the start of the segment.
+type partClock struct{ nominalTicks, ticks uint32 }
 
 // advance returns the duration of the next part, in ticks. It is never 0, which players take for a missing duration.
-// A part that frames were dropped from may not fit the target. It is declared to, and those after it make up the difference.
-func (c *partClock) advance(part *playlist.Part) uint32 {
+// Every read must give a part the same, so it depends on nothing but its own segment's parts.
+func (c *partClock) advance(part *playlist.Part, rendition string) uint32 {
+	if part.Index == 0 {
+		*c = partClock{}
+	}
 	c.nominalTicks += part.DurationMs * mpegts.TicksPerMs
-	start, end, least := c.ticks, c.nominalTicks, uint32(1)
-	if r := part.Find(c.rendition); r != nil && r.EndTicks > 0 {
+	start, end := c.ticks, c.nominalTicks
+	if r := part.Find(rendition); r != nil && r.EndTicks > 0 {
 		end = r.EndTicks
 	}
-	// At a frame rate that needs a longer target, most parts are short. Shaka Player drops those whose times are not true.
-	if !part.Last && !isIndependent(part, c.rendition) && c.target <= usualTarget {
-		least += c.target * leastPercent / 100
-	}
-	c.ticks = min(max(end, start+least), start+c.target)
+	c.ticks = max(end, start+1)
 	return c.ticks - start
 }
 

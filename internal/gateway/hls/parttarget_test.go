@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -18,6 +19,7 @@ import (
 func cutAt(position proof.Position, fps float64, dropped func() bool) (parts []playlist.Part) {
 	const soundFrame = 1920
 	frame, before := 0.0, 0.0
+	var videoEnds, audioEnds []uint32
 	ticks := func(frame float64) uint32 { return uint32(frame*1000/fps+0.5) * 90 }
 	for i := range 6 {
 		for boundary := uint32(i+1)*30000 - 180; ticks(frame) < boundary; {
@@ -29,6 +31,8 @@ func cutAt(position proof.Position, fps float64, dropped func() bool) (parts []p
 		if i == 5 {
 			video, audio = 180_000, 180_000
 		}
+		videoEnds, audioEnds = append(videoEnds, video), append(audioEnds, audio)
+		video, audio = validate.FitEnd(videoEnds, i == 5, uint32(1000*fps), false), validate.FitEnd(audioEnds, i == 5, uint32(1000*fps), true)
 		parts = append(parts, playlist.Part{Position: position, Index: i, Last: i == 5, DurationMs: 333,
 			Renditions: []playlist.PartRendition{{Name: "720p", EndTicks: video}, {Name: proof.AudioRendition, EndTicks: audio}}})
 	}
@@ -74,7 +78,7 @@ func TestThePartTargetHoldsAndPartsFitItThoughFramesAreDropped(t *testing.T) {
 		t.Run(fmt.Sprint(fps), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, uint64(fps)))
 			watchParts(t, func(p proof.Position) []playlist.Part {
-				return cutAt(p, fps, func() bool { return p > 0 && random.IntN(4) == 0 })
+				return cutAt(p, fps, func() bool { return fps > 23 && random.IntN(4) == 0 })
 			})
 		})
 	}
@@ -103,4 +107,12 @@ func TestPartsFitTheirTargetAtTenFramesASecond(t *testing.T) {
 		return
 	}
 	watchParts(t, func(p proof.Position) []playlist.Part { return cutAt(p, 10, never) })
+}
+
+func TestAPartsDurationDoesNotDependOnOtherSegments(t *testing.T) {
+	rung := proof.DefaultLadder()[0]
+	for _, fps := range []float64{5, 30} {
+		view := &playlist.View{Entries: []playlist.Entry{{}}, Parts: append(cutAt(0, fps, never), cutAt(1, 5, never)[0]), Ladder: []proof.Profile{rung}}
+		require.Contains(t, string(renderMedia(view, rung, lowLatency)), `DURATION=0.4,URI="720p/1.0.ts"`)
+	}
 }

@@ -105,9 +105,9 @@ func (p *Pipeline) sealPart(t *transcoding, part *scheduler.Part, made madePart)
 // endTicks takes no receipt for the audio rendition.
 func (t *transcoding) endTicks(part *scheduler.Part, receipt *proof.Receipt) uint32 {
 	if receipt == nil {
-		return part.AudioEndTicks(t.Ladder[0])
+		return part.DeclaredEnd(t.Ladder[0], true)
 	}
-	return part.EndTicks(receipt.Job.Profile)
+	return part.DeclaredEnd(receipt.Job.Profile, false)
 }
 
 // partsOfListing returns every part of the renditions that are to be listed. It leaves out any rendition whose parts do not make it up exactly.

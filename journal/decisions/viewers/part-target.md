@@ -10,11 +10,11 @@ Three wishes conflict when frames are dropped where a part ends: a fixed target,
 | Keep the highest target so far, in the ledger | It still changes once, and one hole of 8 frames leaves every later part under 85% |
 | One long target for all | At 0.4 s every part at 30 frames a second is too short |
 | A fixed target, and true durations | Parts then exceed it, which is as much a breach as the change was |
-| The signed frame rate | Parts in the ledger do not carry it, so it needs a new field and a version. Their durations already show it |
-| **A target from the frame rate, and declared durations that fit it** | Taken. A steady stream's durations are still true |
+| Each playlist takes its target from the shortest recent first part, and bends durations to fit | Built first, and wrong. The upgrade test found 768 reads that disagreed on a part's duration, between old gateways and new. Two new ones could disagree too, since the target depended on what else was in view |
+| **The gateway that seals a part fits its duration, by the signed frame rate** | Taken. The ledger has that figure, so every release prints the same, and no version is needed. A steady stream's durations are still true |
 
 The target is 0.36 s, and not 0.334, because that suits 24, 25, 30, 50 and 60 frames a second alike. So it also holds when an encoder returns at another of those, and it leaves 27 ms for jitter before a duration is bent.
-Lower rates get their own target, from the shortest first part of the last eight segments. Dropped frames can only lengthen a first part, so they move it only if they strike all eight, or a channel's very first.
+Lower rates keep their true durations, and a target that covers the longest recent part. Dropped frames can still change that.
 
 The audio rendition's last part takes the rest of its segment, which had raised everyone's target to 0.4. HLS lets renditions differ in target, so it has its own. Its parts are all marked `INDEPENDENT`, which they are, and which frees them from the 85%.
 

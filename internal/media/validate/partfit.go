@@ -1,0 +1,51 @@
+package validate
+
+import (
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// HLS lets the target of parts never change, and wants each from 85% of it to all of it. One that frames were dropped from may not fit.
+// It is declared to, once and for all, and those after it make up the difference. See journal/decisions/viewers/part-target.md.
+
+const (
+	// UsualPartTarget is in ticks. It suits a steady stream of leastUsualRate frames in 1,000 s, or more.
+	UsualPartTarget, leastUsualRate = 360 * mpegts.TicksPerMs, 23_900
+	// AudioPartTarget is longer, since sound is cut where the picture is, to a frame of its own.
+	AudioPartTarget = 400 * mpegts.TicksPerMs
+)
+
+// DeclaredEnd is EndTicks, or AudioEndTicks, as playlists are to give it.
+func (p *Part) DeclaredEnd(profile proof.Profile, audio bool) uint32 {
+	ends := make([]uint32, p.Index+1)
+	for i := range ends {
+		part := *p
+		if part.Index, part.Last = uint8(i), p.Last && i == int(p.Index); audio {
+			ends[i] = part.AudioEndTicks(profile)
+		} else {
+			ends[i] = part.EndTicks(profile)
+		}
+	}
+	return FitEnd(ends, p.Last, profile.FrameRate(p.Expect.Source.FrameRate), audio)
+}
+
+// FitEnd takes the true ends of a segment's parts so far, and returns the end to declare for the newest. 0 stands for an unknown one.
+func FitEnd(ends []uint32, last bool, frameRate uint32, audio bool) (declared uint32) {
+	if newest := ends[len(ends)-1]; newest == 0 || frameRate < leastUsualRate {
+		return newest
+	}
+	for i, end := range ends {
+		least, most := uint32(UsualPartTarget*85/100+1), uint32(UsualPartTarget)
+		if audio {
+			most = AudioPartTarget
+		}
+		if audio || i == 0 || last && i == len(ends)-1 {
+			least = 1 // HLS excuses a part at which a player can start, and a segment's last.
+		}
+		if end == 0 {
+			end = uint32(i+1) * partTicks
+		}
+		declared = min(max(end, declared+least), declared+most)
+	}
+	return declared
+}
