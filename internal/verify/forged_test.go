@@ -71,7 +71,7 @@ func TestRefusesEachForgedLineOfALivePlaylist(t *testing.T) {
 		"one before the open parts":         {rewrite(`720p/12-\w+\.ts\n`, "$0#EXT-X-DISCONTINUITY\n"), "segment 13: the playlist has a discontinuity"},
 		"earlier dates":                     {rewrite(`T08:`, "T07:"), "segment 10: the playlist dates it"},
 		"later dates":                       {rewrite(`T08:`, "T09:"), "segment 11: the playlist dates it"},
-		"parts that are too long":           {rewrite(`DURATION=0\.333`, "DURATION=0.9"), "segment 10, part 1: the playlist has it end"},
+		"parts that are too long":           {rewrite(`DURATION=0\.333`, "DURATION=0.9"), "segment 10, part 2: the playlist has it end"},
 		"parts that are too short":          {rewrite(`DURATION=0\.333`, "DURATION=0.1"), "segment 10, part 2: the playlist has it end"},
 		"a false keyframe":                  {rewrite(`12\.1\.ts"`, "$0,INDEPENDENT=YES"), "segment 12, part 1: the playlist says that a player can start"},
 		"nothing":                           {},

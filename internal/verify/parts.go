@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
@@ -49,16 +50,20 @@ func (f *follower) checkAllParts(ctx context.Context, media *livePlaylist) error
 
 // checkParts checks those that a playlist lists at a position, unless they have passed already.
 func (f *follower) checkParts(ctx context.Context, position proof.Position, parts []*m3u8.MediaPart) error {
-	var end time.Duration
+	errorAt := func(index int, err error) error {
+		return fmt.Errorf("%s %s, segment %d, part %d: %w", f.channel, f.result.Name, position, index, err)
+	}
 	for index, part := range parts {
-		end += part.Duration
-		err := f.checkPart(ctx, listedPart{position, index, part.URI}, part.Gap)
-		if err == nil {
-			err = f.checkPartTag(position, parts[:index+1], end)
+		if err := f.checkPart(ctx, listedPart{position, index, part.URI}, part.Gap); err != nil {
+			return errorAt(index, err)
 		}
-		if err != nil {
-			return fmt.Errorf("%s %s, segment %d, part %d: %w", f.channel, f.result.Name, position, index, err)
+	}
+	var start time.Duration
+	for index, part := range parts {
+		if err := f.checkPartTag(position, parts, index, start); err != nil {
+			return errorAt(index, err)
 		}
+		start += part.Duration
 	}
 	return nil
 }
@@ -93,44 +98,60 @@ func (f *follower) provePart(listed listedPart, served []byte) (*passedPart, err
 	return &passedPart{media, p.Part}, nil
 }
 
-// checkPartTag judges what the playlist says of the last of these parts, which it has end that far into their segment.
-// A part is never declared longer than the target duration, so one of the usual length may end before its frames do.
-func (f *follower) checkPartTag(position proof.Position, parts []*m3u8.MediaPart, end time.Duration) error {
-	index := len(parts) - 1
+// checkPartTag judges what the playlist says of one of a segment's parts, which it has start that far in.
+// A part may be declared to fit its target, so one of the usual length may end before or after its frames do.
+func (f *follower) checkPartTag(position proof.Position, parts []*m3u8.MediaPart, index int, start time.Duration) error {
 	tag := parts[index]
 	if tag.Independent && index > 0 && f.result.Name != proof.AudioRendition {
 		return errors.New("the playlist says that a player can start at it, but only a segment's first part is sure to have a keyframe")
 	}
-	earliest, latest := time.Duration(0), proof.MaxParts*usualPart
-	if !tag.Gap {
-		part := f.parts[listedPart{position, index, tag.URI}]
-		signed := milliseconds(part.Input().DurationMs)
-		earliest, latest = signed, max(signed, time.Duration(len(parts))*usualPart)
-		if !part.Last {
-			joined, _, err := f.joinParts(position, parts)
-			if err != nil {
-				return err
-			}
-			earliest = spanOf(joined)
-		}
+	earliest, latest, err := f.endOfPart(position, parts, index)
+	end := start + tag.Duration
+	tooShort := tag.Duration.Round(time.Millisecond) < usualPart && end < earliest-partSlack
+	if err == nil && (tooShort || end > max(latest, start+usualPart)+partSlack) {
+		err = fmt.Errorf("the playlist has it end %v into its segment, and its signed frames end between %v and %v", end, earliest, latest)
 	}
-	if end > latest+partSlack || tag.Duration.Round(time.Millisecond) < usualPart && end < earliest-partSlack {
-		return fmt.Errorf("the playlist has it end %v into its segment, and its signed frames end between %v and %v", end, earliest, latest)
-	}
-	return nil
+	return err
 }
 
-// spanOf returns the time from the first frame to the last, of the pictures if there are any. It is 0 for what no player could read.
-func spanOf(media []byte) time.Duration {
+// endOfPart returns the times between which a part truly ends: its own last frame, and the next one's first if that is listed.
+func (f *follower) endOfPart(position proof.Position, parts []*m3u8.MediaPart, index int) (earliest, latest time.Duration, _ error) {
+	latest = milliseconds(proof.MaxDurationMs) + time.Second // A segment's frames may span that much more than its duration.
+	if gap := slices.IndexFunc(parts, func(p *m3u8.MediaPart) bool { return p.Gap }); gap >= 0 {
+		parts = parts[:gap]
+	}
+	if index >= len(parts) {
+		return 0, latest, nil
+	}
+	if part := f.parts[listedPart{position, index, parts[index].URI}]; part.Last {
+		signed := milliseconds(part.Input().DurationMs)
+		return signed, signed, nil
+	}
+	all, _, err := f.joinParts(position, parts)
+	own, _, _ := f.joinParts(position, parts[:index+1]) // It fails only if all do.
+	times, count := frameTimes(all), len(frameTimes(own))
+	if count > 0 && count <= len(times) {
+		if earliest = times[count-1]; count < len(times) {
+			latest = times[count]
+		}
+	}
+	return earliest, latest, err
+}
+
+// frameTimes returns when each frame is decoded, from the first: the pictures, if there are any. It has none for what no player could read.
+func frameTimes(media []byte) (times []time.Duration) {
 	info, err := mpegts.Scan(media)
+	if err != nil {
+		return nil
+	}
 	units := info.Video.Units
 	if len(units) == 0 {
 		units = info.Audio.Units
 	}
-	if err != nil || len(units) == 0 {
-		return 0
+	for _, unit := range units {
+		times = append(times, time.Duration(unit.DTS.Sub(units[0].DTS))*time.Millisecond/mpegts.TicksPerMs)
 	}
-	return time.Duration(units[len(units)-1].DTS.Sub(units[0].DTS)) * time.Millisecond / mpegts.TicksPerMs
+	return times
 }
 
 // inputOfParts returns what was signed of a segment that is still open, or nil.

@@ -16,12 +16,14 @@ Looking for the same mistake gave more: discontinuities, dates, parts' durations
 | `EXTINF` | The signed duration. A gap's is at most a segment's |
 | `DISCONTINUITY` | The signed flag. One more is allowed after a gap, or between two broadcasts, where the ledger adds it |
 | A date | The signed time, to 30 s. A fast sender's dates are further ahead, but then each gives some back |
-| A part's duration | Its frames' timestamps below, and its signed input above |
+| A part's duration | Its own last frame, and the next part's first. A last part ends at the signed duration |
 | The hint | The next part's name, and the proof in whatever it answers within a second |
 | A report | The channel's folder, and this playlist's own end |
 
 Fetching every listed segment lost: `--segments` would mean nothing, and an older one that was withdrawn would fail a true playlist.
 Replaying the ledger's rule for dates lost too: a released verifier would then fail the day that rule changes.
+
+The first bound on a part's end was its mark's duration. A tester showed that honest playlists pass that, whenever sound runs ahead of the pictures or frames are few. `TestAPartMayLastUntilTheNextOnesFirstFrameAndNoLonger` has that case.
 
 **Test.** `TestRefusesEachForgedLineOfALivePlaylist`. All of its 24 forgeries failed it before.
 
