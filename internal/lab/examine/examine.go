@@ -185,7 +185,17 @@ func (x *examiner) match() (map[captureKey]*source, error) {
 			found[key] = s
 		}
 	}
+	refuseEarlyPadding(found)
 	return found, nil
+}
+
+// refuseEarlyPadding marks a source as altered if it ends in silence, and its broadcast goes on.
+func refuseEarlyPadding(found map[captureKey]*source) {
+	for key, s := range found {
+		if next := found[captureKey{key.channel, key.index + 1}]; s.Padded && next != nil && next.Statement.Broadcast == s.Statement.Broadcast {
+			s.Altered = cmp.Or(s.Altered, errors.New("its sound ends in silence that was not sent, and its broadcast goes on"))
+		}
+	}
 }
 
 func segmentOf(c *record.Capture, s *source) *record.Segment {

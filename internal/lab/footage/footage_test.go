@@ -66,10 +66,13 @@ func TestStreams(t *testing.T) {
 		altered string
 		short   bool
 	}{
-		"as sent":      {change: func(f []Frame) []Frame { return f }},
-		"cut short":    {change: func(f []Frame) []Frame { return f[:50] }, short: true},
-		"lost picture": {func(f []Frame) []Frame { return slices.Delete(f, picture(f), picture(f)+1) }, "other bytes", true},
-		"late picture": {func(f []Frame) []Frame { f[picture(f)].PTS += 200; return f }, "off its time", false},
+		"as sent":                        {change: func(f []Frame) []Frame { return f }},
+		"silence to its last picture":    {change: func(f []Frame) []Frame { return silenced(f, 90, 200) }},
+		"silence in place of some sound": {func(f []Frame) []Frame { return silenced(f, 80, 85) }, "audio frame 80", false},
+		"silence for its last second":    {func(f []Frame) []Frame { return silenced(f, 47, 200) }, "of audio", false},
+		"cut short":                      {change: func(f []Frame) []Frame { return f[:50] }, short: true},
+		"lost picture":                   {func(f []Frame) []Frame { return slices.Delete(f, picture(f), picture(f)+1) }, "other bytes", true},
+		"late picture":                   {func(f []Frame) []Frame { f[picture(f)].PTS += 200; return f }, "off its time", false},
 		"another channel's pictures": {func(f []Frame) []Frame {
 			f[slices.IndexFunc(f, func(f Frame) bool { return f.AAC == nil })].NALs = Stream{clip, 5}.video(4)[0].NALs
 			return f
@@ -92,6 +95,18 @@ func TestStreams(t *testing.T) {
 			}
 		})
 	}
+}
+
+// silenced replaces a range of the frames of sound.
+func silenced(frames []Frame, from, to int) []Frame {
+	for i, n := 0, 0; i < len(frames); i++ {
+		if frames[i].AAC != nil {
+			if n++; n > from && n <= to {
+				frames[i].AAC = silentStereo
+			}
+		}
+	}
+	return frames
 }
 
 func TestFootageOfAnyShapeIsLooped(t *testing.T) {

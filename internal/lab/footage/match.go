@@ -2,12 +2,14 @@ package footage
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
+	"github.com/tombola-live/tombola/internal/media/aac"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -23,6 +25,8 @@ type Match struct {
 	Index uint64
 	// Short says that the source lacks the segment's last pictures, as when a connection breaks.
 	Short bool
+	// Padded says that its sound ends in silence, up to its last picture. That is right only where a broadcast ends.
+	Padded bool
 	// Altered is the first way in which the source differs from what was sent, or nil.
 	Altered error
 }
@@ -40,7 +44,8 @@ func (s Stream) Match(source []byte) (Match, error) {
 	sent := s.video(m.Index)
 	m.Short = len(video) < len(sent)
 	if m.Altered = matchVideo(video, sent); m.Altered == nil {
-		m.Altered = s.matchAudio(audio, video)
+		heard := withoutPadding(audio, video)
+		m.Altered, m.Padded = s.matchAudio(heard, video), len(heard) < len(audio)
 	}
 	return m, nil
 }
@@ -66,6 +71,21 @@ func content(f Frame) [][]byte {
 		kind := kindOf(nal)
 		return kind == h264.NALUTypeAccessUnitDelimiter || kind == h264.NALUTypeSPS || kind == h264.NALUTypePPS
 	})
+}
+
+// silentStereo is a block of AAC whose two channels have no bands.
+var silentStereo = aac.Blocks(aac.SilenceLike([]byte{0xff, 0xf1, 0x4c, 0x80}))
+
+// withoutPadding leaves out the silence at the end of the sound, if it runs on from that and stops with the pictures.
+func withoutPadding(audio, video []Frame) []Frame {
+	const longestPicture = ticksPerSecond / 10
+	end, n := slices.MaxFunc(video, func(a, b Frame) int { return cmp.Compare(a.PTS, b.PTS) }).PTS+longestPicture, len(audio)
+	for ; n > 0 && bytes.Equal(audio[n-1].AAC, silentStereo) && audio[n-1].PTS < end; n-- {
+		if off := audio[n-1].PTS - audio[0].PTS - int64(n-1)*audioTicks; max(off, -off) > 2*rounding {
+			break
+		}
+	}
+	return audio[:n]
 }
 
 func (s Stream) matchAudio(got, video []Frame) error {

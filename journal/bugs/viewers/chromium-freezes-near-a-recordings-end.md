@@ -11,6 +11,8 @@ But its source shows that it stops looking for holes once it has fetched a finis
 
 **Cost.** Up to half a second of silence in a broadcast's last segment.
 
+**The audit objected,** and only after this had landed: it demands that a source holds just the frames that were sent. It now takes that exact silence for sound that is absent, if it runs on from the real sound, stops with the pictures, and is in a broadcast's last source. The limit on absent sound is unchanged.
+
 **What stays.** A segment's tracks can still end apart before a gap, when the sound outlasts the picture, and when an encoder falls silent with no goodbye, as one that is killed does by SRT.
 The stall then ends the segment, and silence there would make the sound late if the stream goes on. `TestAStalledStreamsSoundEndsWithItsPicture` is marked.
 Nothing in the playlist helps: Chromium passes over trailing gaps at once, and without `EXT-X-ENDLIST` it cannot seek. Recorded bytes are signed, so they cannot be mended afterwards. The clip's MP4, hls.js and our player are not affected.
