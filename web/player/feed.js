@@ -97,6 +97,11 @@ export class Feed {
     this.#steps.interrupt();
   }
 
+  /** Gives up a request that the gateway may be holding, and makes it again. A download goes on. */
+  askAgain() {
+    if (!this.#downloads.underWay || this.#open) this.interrupt();
+  }
+
   /** Goes on from a position, or from the oldest that is listed if that has gone. @param {number} position */
   seek(position) {
     this.#startOver(position);

@@ -23,6 +23,8 @@ export class Verifier {
   #base;
   /** @type {PartVerdict | undefined} */
   #lastPart;
+  /** @type {Set<() => void>} each makes a playlist's request again */
+  #waiting = new Set();
 
   /** @param {VerifierOptions} options */
   constructor(options) {
@@ -45,6 +47,7 @@ export class Verifier {
 
   set token(token) {
     this.#source.token = token.trim();
+    for (const askAgain of this.#waiting) askAgain();
   }
 
   /**
@@ -69,6 +72,55 @@ export class Verifier {
         const onSuccess = (response, stats, _, details) =>
           callbacks.onSuccess({ ...response, url: context.url }, stats, context, details);
         super.load({ ...context, url: verifier.#withToken(context.url) }, config, { ...callbacks, onSuccess });
+      }
+    }
+
+    /** A reload that waits is refused if its token is revoked meanwhile, and hls.js then stops. So a new token begins it again. */
+    class PlaylistLoader extends TokenLoader {
+      #settings;
+      /** @type {TokenLoader} */
+      #request;
+      #askAgain = () => {};
+
+      /** @param {HlsConfig} settings */
+      constructor(settings) {
+        super(settings);
+        this.#settings = settings;
+        this.#request = new TokenLoader(settings);
+      }
+
+      /** @type {TokenLoader["load"]} */
+      load(context, config, callbacks) {
+        this.context = context;
+        /** @type {<Args extends unknown[]>(tell: (...args: Args) => void) => (...args: Args) => void} */
+        const last =
+          (tell) =>
+          (...args) => {
+            verifier.#waiting.delete(this.#askAgain);
+            tell(...args);
+          };
+        const { onSuccess, onError, onTimeout } = callbacks;
+        const ending = { ...callbacks, onSuccess: last(onSuccess), onError: last(onError), onTimeout: last(onTimeout) };
+        this.#askAgain = () => {
+          this.#request.destroy();
+          this.#request = new TokenLoader(this.#settings);
+          this.#request.load(context, config, ending);
+        };
+        verifier.#waiting.add(this.#askAgain);
+        this.#request.load(context, config, ending);
+      }
+
+      getCacheAge = () => this.#request.getCacheAge?.() ?? null;
+
+      abort() {
+        verifier.#waiting.delete(this.#askAgain);
+        this.#request.abort();
+      }
+
+      destroy() {
+        verifier.#waiting.delete(this.#askAgain);
+        this.#request.destroy();
+        super.destroy();
       }
     }
 
@@ -107,7 +159,7 @@ export class Verifier {
 
     // Either of these settings would have hls.js play bytes that have not been checked.
     return {
-      pLoader: TokenLoader,
+      pLoader: PlaylistLoader,
       fLoader: SegmentLoader,
       progressive: false,
       enableInterstitialPlayback: false,

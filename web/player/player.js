@@ -130,6 +130,7 @@ export class Player {
   setToken(token) {
     this.#source.token = token;
     if (this.#feed.cause === "notAuthorised") this.#feed.interrupt();
+    else this.#live?.askAgain(); // A request that waits is refused if its token is revoked meanwhile.
   }
 
   play() {
