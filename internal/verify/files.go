@@ -66,17 +66,34 @@ func Export(ctx context.Context, network proof.Key, id string, from Files, folde
 		}
 	}
 	check.files = copying(from, folder)
-	return check.runAcrossWithdrawals(ctx)
+	report, err := check.runAcrossWithdrawals(ctx)
+	if err != nil {
+		return report, err
+	}
+	return report, removeWithdrawn(check.manifest, folder)
 }
 
-// copying writes each file that is read. It does not fetch a segment again that an earlier export has written.
+// removeWithdrawn deletes the segments that were written before their withdrawal.
+func removeWithdrawn(manifest *proof.Manifest, folder string) (err error) {
+	for _, w := range manifest.Withdrawn {
+		names, _ := fs.Glob(os.DirFS(folder), fmt.Sprintf("*/%d-*.ts", w.Entry)) // The pattern is well formed.
+		for _, name := range names {
+			if library.IsSegmentFile(name, string(w.Rendition), int(w.Entry)) {
+				err = errors.Join(err, os.Remove(filepath.Join(folder, name)))
+			}
+		}
+	}
+	return err
+}
+
+// copying writes each file that is read. It does not fetch a segment again that an earlier export has written, unless that has been damaged.
 func copying(from Files, folder string) Files {
 	return func(ctx context.Context, name string, limit int64) ([]byte, error) {
 		if !filepath.IsLocal(name) {
 			return nil, errors.New("it is outside the folder")
 		}
 		if path.Ext(name) == ".ts" {
-			if data, err := filesIn(folder)(ctx, name, limit); err == nil {
+			if data, err := filesIn(folder)(ctx, name, limit); err == nil && library.NamesHash(name, proof.Sum(data)) {
 				return data, nil
 			}
 		}

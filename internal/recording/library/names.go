@@ -60,3 +60,8 @@ func number(digits string) int {
 	n, _ := strconv.Atoi(digits)
 	return n
 }
+
+// NamesHash reports whether a name from SegmentFile was made with this hash.
+func NamesHash(name string, hash proof.Hash) bool {
+	return strings.HasSuffix(name, fmt.Sprintf("-%x.ts", hash[:4]))
+}

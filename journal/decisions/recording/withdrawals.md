@@ -33,4 +33,3 @@ The feed forgets a withdrawal [after an hour](../../bugs/checks/half-withdrawn-v
 - The wrong bytes stay in their pack, and count as stored.
 - A recorder may serve the segment for 10 s more, from a head that it has cached. A viewer who holds an older playlist then gets 404.
 - Each try reads the head of every clip of the last hour, newest first: about four requests each. A withdrawal that comes meanwhile reaches clips with the next try.
-- An export that begins again can leave the withdrawn file in its folder, where no playlist lists it.
