@@ -58,6 +58,8 @@ type Server struct {
 	// queues holds the turns of each account, and under no name those of all.
 	queues  sync.Map
 	revoked atomic.Pointer[error]
+	// ledgerAnswers reports whether it has just now.
+	ledgerAnswers func(context.Context) bool
 	// oldTokensBound says that every token from an earlier release is bound to its account.
 	oldTokensBound atomic.Bool
 }

@@ -49,25 +49,35 @@ type probeAnswer struct {
 	Status string `json:"status" enum:"ok"`
 }
 
+const ledgerIsOut = "the ledger does not answer; see `tombola status`"
+
+func (s *Server) newLedgerProbe() func(context.Context) bool {
+	var ready atomic.Bool
+	asking := rate.Sometimes{Interval: readyEvery}
+	return func(ctx context.Context) bool {
+		asking.Do(func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyTimeout)
+			defer cancel()
+			ready.Store(s.checkKey(ctx) == nil)
+		})
+		return ready.Load()
+	}
+}
+
 func (s *Server) routeProbes() {
 	ok := &body[probeAnswer]{probeAnswer{"ok"}}
 	huma.Register(s.api, huma.Operation{OperationID: "checkAlive", Method: http.MethodGet, Path: "/healthz", Summary: "Answer while the process runs"},
 		func(context.Context, *struct{}) (*body[probeAnswer], error) { return ok, nil })
 
-	var ready atomic.Bool
-	asking := rate.Sometimes{Interval: readyEvery}
+	s.ledgerAnswers = s.newLedgerProbe()
 	huma.Register(s.api, huma.Operation{OperationID: "checkReady", Method: http.MethodGet, Path: "/readyz", Summary: "Answer 200 while the ledger does, and otherwise 503"},
 		func(ctx context.Context, _ *struct{}) (*body[probeAnswer], error) {
-			asking.Do(func() {
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyTimeout)
-				defer cancel()
-				ready.Store(s.checkKey(ctx) == nil)
-			})
+			ready := s.ledgerAnswers(ctx)
 			if s.revocation() != nil {
 				return nil, huma.Error503ServiceUnavailable("the API's admin key is revoked; start it with another")
 			}
-			if !ready.Load() {
-				return nil, huma.Error503ServiceUnavailable("the ledger does not answer; see `tombola status`")
+			if !ready {
+				return nil, huma.Error503ServiceUnavailable(ledgerIsOut)
 			}
 			return ok, nil
 		})

@@ -30,6 +30,9 @@ func (s *Server) awaitTurn(ctx context.Context, c call, token Token) (done func(
 		}
 	case <-ctx.Done():
 	}
+	if !s.ledgerAnswers(ctx) {
+		return nil, huma.Error503ServiceUnavailable(ledgerIsOut) // That is what held up the calls before it.
+	}
 	return nil, huma.Error429TooManyRequests(fmt.Sprintf("an account's lists are made %d at a time, and this one's turn did not come; ask for fewer at once", listsPerAccount))
 }
 

@@ -14,9 +14,18 @@ import (
 )
 
 func TestOneCustomersListsLeaveTheLedgerToOthers(t *testing.T) {
+	listGreedily(t, true, http.StatusTooManyRequests)
+}
+
+func TestAListThatWaitsInAnOutageIsNotToldToAskForLess(t *testing.T) {
+	listGreedily(t, false, http.StatusServiceUnavailable)
+}
+
+func listGreedily(t *testing.T, ledgerAnswers bool, refusal int) {
 	synctest.Test(t, func(t *testing.T) {
 		mux := http.NewServeMux()
 		s := &Server{config: Config{Tokens: Tokens(t.TempDir())}, metrics: newMetrics(), api: humago.New(mux, huma.DefaultConfig("", ""))}
+		s.ledgerAnswers = func(context.Context) bool { return ledgerAnswers }
 		var running atomic.Int64
 		finish := make(chan struct{})
 		route(s, call{"listChannels", "GET /v1/channels", ScopeRead, "", 0}, func(context.Context, Token, *struct{}) (string, error) {
@@ -46,7 +55,7 @@ func TestOneCustomersListsLeaveTheLedgerToOthers(t *testing.T) {
 		list("staff", "", 5)
 		require.EqualValues(t, 8, running.Load())
 		for range 98 {
-			require.Equal(t, http.StatusTooManyRequests, <-statuses)
+			require.Equal(t, refusal, <-statuses)
 		}
 	})
 }
