@@ -75,7 +75,9 @@ func (s *Summary) addCheckIns(reports map[string]*vitals.Report) {
 func (c *Channel) noteLostIngest(run vitals.Ingest, dealtWith bool) {
 	cameSince := c.pulse.Next > 0 && (c.pulse.AgeMs < silentMs || c.pulse.AgeMs+deadlines.Gap.Milliseconds()+silentMs < run.AgeMs)
 	timedOutThen := !dealtWith && c.lostMs > 0 && int64(c.lostMs+c.lostMs/50)+playlist.OffAir.Milliseconds() > run.AgeMs
-	if !cameSince && (c.Live || timedOutThen) {
+	// A process that has handed over exits when its last encoder leaves.
+	encoderLeftFirst := c.Trouble != nil && c.Trouble.Kind == "broke-off" && c.Trouble.AgeMs < run.AgeMs+deadlines.Gap.Milliseconds()
+	if !cameSince && !encoderLeftFirst && (c.Live || timedOutThen) {
 		c.lostIngest = run.Name
 	}
 }

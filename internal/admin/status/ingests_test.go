@@ -17,6 +17,7 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 	}{
 		"it timed out":              {channel: Channel{lostMs: 91_000}, lost: true},
 		"it timed out much later":   {channel: Channel{lostMs: 61_000}},
+		"its encoder left first":    {channel: Channel{Live: true, Trouble: &vitals.Trouble{Kind: "broke-off", AgeMs: 90_500}}},
 		"it was ended":              {},
 		"its encoder is back":       {channel: Channel{Live: true, pulse: vitals.Pulse{Next: 9, AgeMs: 500}}},
 		"another gateway hears it":  {channel: Channel{Live: true}, alsoHeard: vitals.Ingest{Name: "ingest-1", Run: "a"}},
