@@ -10,7 +10,8 @@ import (
 // and all do while referees are behind. Late checks alone never touch another channel, since the look back covers them.
 
 const (
-	fallBackFor = time.Minute
+	// A channel that has not lately fallen back tries parts again after firstFallBack, since its trouble may have passed.
+	firstFallBack, fallBackFor = 10 * time.Second, time.Minute
 	// A channel falls back at a late check, if mostLate of its last eight were. One pause or one dead worker makes fewer.
 	mostLate = 4
 	// Referees are behind when a rerun has waited this long.
@@ -29,8 +30,13 @@ func (l *lateChecks) count(now time.Time, late bool) {
 		return
 	}
 	l.history |= 1
-	if bits.OnesCount8(l.history) >= mostLate {
+	if bits.OnesCount8(l.history) < mostLate || now.Before(l.wholeUntil) {
+		return
+	}
+	if now.Sub(l.wholeUntil) < fallBackFor {
 		l.wholeUntil = now.Add(fallBackFor)
+	} else {
+		l.wholeUntil = now.Add(firstFallBack)
 	}
 }
 

@@ -28,4 +28,8 @@ Each has a test in `scheduler/hold_test.go` that fails without it.
 
 So in the first record the paused workers probably mattered more than the ledger did.
 
-**What stays.** The backlog's pace, which keeps a recovering fleet from being swamped. A fall back for workers that really were late lasts its whole minute.
+**What stays.** The backlog's pace, which keeps a recovering fleet from being swamped.
+
+**A third cure.** A fall back for workers that really were late lasted a minute, however brief their trouble. To end it once checks are on time cannot work: whole segments have no parts to time.
+So the first now lasts 10 s, and is the probe. One more late check then brings the whole minute. `TestPartsReturnSoonAfterAPassingTroubleAndNotDuringALastingOne` shows that. It was not measured on real processes, and does nothing for the 16 to 18 s of the outage and its backlog.
+It costs a channel with lasting trouble one more change between parts and whole segments.
