@@ -116,3 +116,13 @@ func TestAPartsDurationDoesNotDependOnOtherSegments(t *testing.T) {
 		require.Contains(t, string(renderMedia(view, rung, lowLatency)), `DURATION=0.4,URI="720p/1.0.ts"`)
 	}
 }
+
+func TestThePartTargetHoldsThoughFramesAreDroppedAtFifteenASecond(t *testing.T) {
+	if knownbug.Fails(t, "the target changed on air") {
+		return
+	}
+	frame := 0
+	watchParts(t, func(p proof.Position) []playlist.Part {
+		return cutAt(p, 15, func() bool { frame++; return frame == 35 })
+	})
+}

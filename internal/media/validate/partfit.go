@@ -1,6 +1,8 @@
 package validate
 
 import (
+	"slices"
+
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,8 +28,13 @@ func (p *Part) DeclaredEnd(profile proof.Profile, audio bool) uint32 {
 			ends[i] = part.EndTicks(profile)
 		}
 	}
+	if p.Expect.copiesBFrames() {
+		return ends[p.Index] // Even a steady stream's parts are then uneven, and Shaka Player needs their true times.
+	}
 	return FitEnd(ends, p.Last, profile.FrameRate(p.Expect.Source.FrameRate), audio)
 }
+
+func (e *Expectation) copiesBFrames() bool { return e.Form.Copied && !slices.IsSorted(e.Shown) }
 
 // FitEnd takes the true ends of a segment's parts so far, and returns the end to declare for the newest. 0 stands for an unknown one.
 func FitEnd(ends []uint32, last bool, frameRate uint32, audio bool) (declared uint32) {

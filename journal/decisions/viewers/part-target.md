@@ -14,7 +14,7 @@ Three wishes conflict when frames are dropped where a part ends: a fixed target,
 | **The gateway that seals a part fits its duration, by the signed frame rate** | Taken. The ledger has that figure, so every release prints the same, and no version is needed. A steady stream's durations are still true |
 
 The target is 0.36 s, and not 0.334, because that suits 24, 25, 30, 50 and 60 frames a second alike. So it also holds when an encoder returns at another of those, and it leaves 27 ms for jitter before a duration is bent.
-Lower rates keep their true durations, and a target that covers the longest recent part. Dropped frames can still change that.
+Lower rates, and B-frames that the builtin engine copies, keep their true durations, and a target that covers the longest recent part. Dropped frames can still change that.
 
 The audio rendition's last part takes the rest of its segment, which had raised everyone's target to 0.4. HLS lets renditions differ in target, so it has its own. Its parts are all marked `INDEPENDENT`, which they are, and which frees them from the 85%.
 
