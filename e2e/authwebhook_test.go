@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"net/http"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAnEndHoldsForAStartThatWaitsForTheAuthWebhook(t *testing.T) {
@@ -50,4 +52,24 @@ func TestAnUploadThatMovesIsNotPutToTheAuthWebhookAgain(t *testing.T) {
 		require.Nil(t, h.asked.Load())
 		return status == http.StatusOK
 	})
+}
+
+func TestAPushReopensNoClosedPlaylistThatTheAuthWebhookRefuses(t *testing.T) {
+	t.Parallel()
+	const symptom = "it went on air unasked"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Workers = 1, 2
+	n := startNetwork(t, spec)
+	b := n.broadcaster("news", n.Gateways...)
+	n.requireListed(b.push(b.next()))
+	time.Sleep(playlist.Silence)
+	eventually(t, "the playlist to close", func() bool {
+		_, text := httpGet(t, beside(n.Gateways[0].PlaylistURL("news"), "240p.m3u8"))
+		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))
+	})
+	h.answer.Store(http.StatusForbidden)
+	require.Error(t, b.next().pushTo(t, b.sender).err, symptom)
 }

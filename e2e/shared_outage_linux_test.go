@@ -29,7 +29,7 @@ func (n *network) startBalancer() balancer {
 	guide, err := os.ReadFile("../docs/tasks/deploy.md")
 	require.NoError(t, err)
 	config := regexp.MustCompile("(?s)\ndefaults\n[^`]+").FindString(string(guide))
-	require.Contains(t, config, "shutdown-sessions")
+	require.Contains(t, config, "httpchk")
 
 	var b balancer
 	for _, address := range []*string{&b.rtmp, &b.http} {
@@ -129,6 +129,29 @@ func TestFFmpegSendsAndPlaysThroughAnOutageOfTheLedger(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheBalancerKeepsTheEncodersOfAProcessThatFailsItsCheck(t *testing.T) {
+	t.Parallel()
+	n := startWithIngest(t, cluster.Spec{Ledgers: 1, Workers: 2, Gateways: 3, Ingests: 3})
+	b, c := n.startBalancer(), n.createChannel("news", "--ladder", "240p:240:400")
+	encoder := sendTo(t, "rtmp://"+b.rtmp+"/live/"+c.StreamKey)
+	n.awaitEncoders(c, "primary rtmp on air")
+
+	// The other gateways take this for a split, and so does each ingest process.
+	lost := []*cluster.Node{n.Gateways[2], n.Ledgers[0]}
+	for _, node := range lost {
+		node.Pause()
+	}
+	eventually(t, "every ingest process to fail its check", func() bool {
+		return !slices.ContainsFunc(n.Ingests, func(node *cluster.Node) bool { return node.Ready(t.Context()) == nil })
+	})
+	time.Sleep(time.Second) // HAProxy needs two checks.
+	for _, node := range lost {
+		node.Resume()
+	}
+	require.EqualValues(t, 1, n.awaitEncoders(c, "primary rtmp on air").Broadcast)
+	require.Nil(t, encoder.State())
 }
 
 func TestAGatewayThatIsCutOffAloneHoldsNoViewer(t *testing.T) {

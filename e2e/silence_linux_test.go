@@ -42,10 +42,10 @@ func TestSegmentsLeaveAGatewayThatAloneHearsNoWorker(t *testing.T) {
 	b.sender = b.via(cutOff, healthy)
 	before := n.attempts(healthy, "first")
 	relays[cutOff.Name].cut.Store(true)
-	require.Equal(t, push.Gap, b.push(b.next()).outcome)
-	require.Equal(t, before, n.attempts(healthy, "first"), "a segment whose results may still come is not bought again")
-	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+	require.Equal(t, push.Listed, b.push(b.next()).outcome, "a segment that unheard workers have is handed back in time")
 	require.Equal(t, len(proof.DefaultLadder()), n.attempts(healthy, "first")-before)
+	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+	require.Equal(t, 2*len(proof.DefaultLadder()), n.attempts(healthy, "first")-before)
 	require.Regexp(t, "no workers; connect to another gateway", uploadClip(bounded(t), cutOff, upload.StreamKey, 0))
 
 	relays[cutOff.Name].cut.Store(false)

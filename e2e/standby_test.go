@@ -240,3 +240,20 @@ func TestFailoverTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPushThatEndsLeavesThePlaylistToItsStandby(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2})
+	account := n.addAccount("news", plenty)
+	c := channel{Name: "news", StreamKey: account.StreamKey("news")}
+	sendTo(t, n.Gateways[1].BackupRTMPURL(c.StreamKey))
+	n.awaitEncoders(c, "backup rtmp on air")
+	b := n.broadcasterOf(account, n.Gateways...)
+	n.requireListed(b.push(b.next()))
+	n.awaitEncoders(c, "backup rtmp standby")
+
+	require.NoError(t, b.sender.End(bounded(t), b.broadcast.Number, b.broadcast.Next))
+	_, text := httpGet(t, beside(n.Gateways[0].PlaylistURL(c.Name), "240p.m3u8"))
+	require.NotContains(t, string(text), "#EXT-X-ENDLIST")
+	n.awaitEncoders(c, "backup rtmp on air")
+}

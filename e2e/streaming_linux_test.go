@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"syscall"
@@ -170,9 +171,12 @@ func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
 	began := time.Now()
 	n.tombola("channel", "rotate-key", revoked.Name).ok()
 	v := n.viewer(revoked.Name)
-	require.True(t, v.await(n.Gateways[1], "240p", position+1)[position].gap)
-	require.Less(t, time.Since(began), deadline, "the gap waited for the lease to run out")
-	require.NotContains(t, v.review(position+1), proof.Position(position))
+	eventually(t, "the playlist to close", func() bool {
+		_, text := httpGet(t, beside(n.Gateways[1].PlaylistURL(revoked.Name), "240p.m3u8"))
+		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))
+	})
+	require.Less(t, time.Since(began), deadline, "the playlist waited for the lease to run out")
+	require.NotContains(t, v.review(position), proof.Position(position))
 	closed := log.awaitMade(revoked.Name, position)
 	require.Less(t, closed[0].trailer.DurationMs, uint32(2000))
 	log.requirePaidFor(closed, closed[0].trailer.DurationMs)

@@ -89,6 +89,7 @@ type Broadcast struct {
 	upload   uploadFeed
 	// trouble is the newest cause that the encoder has not been told of.
 	trouble atomic.Pointer[error]
+	listed  atomic.Bool
 
 	// reported is nil unless the ledger is told of its encoder.
 	reported *reported
@@ -100,6 +101,8 @@ type Broadcast struct {
 
 	mu      sync.Mutex
 	current playlist.Broadcast
+	// endedFlights is oldest first, and may still have some that are over.
+	endedFlights []endedFlight
 	// placed is the number of the last segment that was given a position in current.
 	placed int
 	// kept has the positions that a restart has kept for segments in flight, by their numbers.
@@ -166,6 +169,9 @@ func (b *Broadcast) Number() uint64 {
 	defer b.mu.Unlock()
 	return b.current.Number
 }
+
+// HasListed reports whether any of its segments was.
+func (b *Broadcast) HasListed() bool { return b.listed.Load() }
 
 // Context ends when no more input is wanted.
 func (b *Broadcast) Context() context.Context { return b.ctx }

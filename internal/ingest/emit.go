@@ -182,6 +182,9 @@ func (b *Broadcast) launch(c datedChunk) error {
 	b.last = f
 	b.flights.Go(func() {
 		b.fly(ctx, f)
+		if f.Err == nil && !f.Result.Gap {
+			b.listed.Store(true)
+		}
 		timeOut(nil)
 		f.memory.Release()
 		close(f.Done)
@@ -295,6 +298,7 @@ func (b *Broadcast) ingested(length time.Duration) (_ time.Time, unread time.Dur
 func (b *Broadcast) seal(f *Flight) {
 	b.lastBytes = max(len(f.stream.Snapshot().Data), b.lastBytes*15/16)
 	close(f.ended)
+	b.noteEnded(f)
 	timeOut := f.timeOut // The timer must not keep the stream.
 	time.AfterFunc(callTimeout, func() { timeOut(context.DeadlineExceeded) })
 	b.upload.ended(f)

@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
@@ -23,6 +25,52 @@ const (
 // The room is for the frames of the next segment, the segment made of them, and three more in flight, as in an outage.
 func (s *Server) Reserve(channel string, listedBytes, fixedBytes int) {
 	s.Memory.Reserve(channel, 5*listedBytes+fixedBytes)
+}
+
+// A segment is held up if it is undecided heldUpAfter its end.
+const heldUpAfter = time.Second
+
+var errShed = Reword(ErrUnavailable, "a segment was held up, and the ingest process needed its memory for the next; raise ingest.memory_mb to outlast longer outages")
+
+// ShedOldest is for the Reclaim of a budget. It gives up a channel's oldest segment that is held up, so that an outage costs a gap and not the encoder.
+func (s *Server) ShedOldest(channel string) bool {
+	s.mu.Lock()
+	b := s.onAir[channel]
+	s.mu.Unlock()
+	if b == nil {
+		return false
+	}
+	oldest := b.oldestHeldUp()
+	if oldest == nil {
+		return false
+	}
+	oldest.giveUp(errShed)
+	<-oldest.done
+	return true
+}
+
+// An endedFlight is as much of one as is needed to give it up. It does not keep the bytes.
+type endedFlight struct {
+	at     time.Time
+	giveUp func(cause error)
+	done   <-chan struct{}
+}
+
+func (f endedFlight) landed() bool { return closed(f.done) }
+
+func (b *Broadcast) noteEnded(f *Flight) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.endedFlights = append(slices.DeleteFunc(b.endedFlights, endedFlight.landed), endedFlight{time.Now(), f.timeOut, f.Done})
+}
+
+func (b *Broadcast) oldestHeldUp() *endedFlight {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.endedFlights = slices.DeleteFunc(b.endedFlights, endedFlight.landed); len(b.endedFlights) == 0 || time.Since(b.endedFlights[0].at) < heldUpAfter {
+		return nil
+	}
+	return new(b.endedFlights[0])
 }
 
 // OutOfMemory reports whether the budget refused something.

@@ -78,6 +78,9 @@ func RefusalFrom(code, text string) error {
 	return &remoteError{ErrUnavailable, text}
 }
 
+// IsRemote reports whether an error of a call is a gateway's answer, and not a lack of one.
+func IsRemote(err error) bool { return errors.As(err, new(*remoteError)) }
+
 // Reword returns an error of that kind, whose text is only this.
 func Reword(kind error, text string) error { return &remoteError{kind, text} }
 

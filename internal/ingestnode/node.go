@@ -91,6 +91,7 @@ func open(config Config) (*node, error) {
 	n := &node{config: config, name: id.Certificate.Name, sockets: sockets, ledger: client.New(network, id), gateways: gatelink.NewClient(network.Key, id)}
 	// The rest of the memory is for connections to gateways, and for garbage.
 	n.server = ingest.NewServerWithin(n.gateways, budget.New(config.MemoryMB<<20/4*3))
+	n.server.Memory.Role, n.server.Memory.Reclaim = "ingest", n.server.ShedOldest
 	n.server.Slept, n.reach.awake = n.cores.Slept, n.cores.Awake
 	n.server.ReportEncoders, n.server.HandedOver = n.gateways.ReportEncoders, sockets.HandedOver()
 	return n, nil

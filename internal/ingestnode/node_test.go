@@ -6,20 +6,25 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 func TestAProcessIsUnreadyOnlyIfAnotherWouldDoBetter(t *testing.T) {
 	silence := errors.New("no gateway could be reached")
+	unready := ingest.RefusalFrom("unavailable", "no other gateway takes its copies")
 	for name, c := range map[string]struct {
 		// present gives the gateways that the ledger lists in each second of the trouble, or -1 if it does not answer.
 		present  func(second int) int
 		gateways error
 		cause    string
 	}{
-		"the ledger is down":          {func(int) int { return -1 }, nil, ""},
-		"every gateway is down":       {func(second int) int { return max(31-second, 0) }, silence, ""},
-		"it is cut off from all":      {func(int) int { return -1 }, silence, "cut off"},
-		"it is cut off from gateways": {func(int) int { return 3 }, silence, "that the ledger hears"},
+		"the ledger is down":             {func(int) int { return -1 }, nil, ""},
+		"every gateway is down":          {func(second int) int { return max(31-second, 0) }, silence, ""},
+		"one gateway is left":            {func(second int) int { return max(31-second, 1) }, unready, ""},
+		"it reaches only an unready one": {func(int) int { return 3 }, unready, "that the ledger hears"},
+		"it is cut off from all":         {func(int) int { return -1 }, silence, "cut off"},
+		"it is cut off from gateways":    {func(int) int { return 3 }, silence, "that the ledger hears"},
 	} {
 		var second int
 		r := reach{awake: func() time.Duration { return time.Duration(second) * time.Second }}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 const (
@@ -33,7 +35,8 @@ func (r *reach) noteLedger(presentGateways int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ledgerHeard = r.awake()
-	if r.missed++; presentGateways == 0 {
+	// The last gateway is unready for want of a peer, and no other ingest process has a better one.
+	if r.missed++; presentGateways == 0 || presentGateways == 1 && ingest.IsRemote(r.failure) {
 		r.missed = 0
 	}
 }
@@ -47,7 +50,7 @@ func (r *reach) noteGateways(err error) {
 }
 
 // health is what a load balancer follows. It fails only when another ingest process would do better,
-// because a balancer then closes this one's connections, and many encoders never return.
+// because a balancer may then close this one's connections, and many encoders never return.
 func (r *reach) health() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()

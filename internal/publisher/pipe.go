@@ -11,7 +11,7 @@ import (
 )
 
 // ServePipe broadcasts the MPEG-TS that it reads. It closes the playlist when the input or ctx ends,
-// and then fails if any segment was refused, or if the input had none.
+// and then fails if any segment was refused, or if none was listed.
 func ServePipe(ctx context.Context, s *ingest.Server, streamKey string, input io.Reader) error {
 	b, err := s.Begin(context.WithoutCancel(ctx), ingest.Request{StreamKey: streamKey, Protocol: ingest.ProtocolPipe})
 	if err != nil {
@@ -38,7 +38,7 @@ func ServePipe(ctx context.Context, s *ingest.Server, streamKey string, input io
 	}()
 	b.Feed(func() error { return b.ReadTS(nil, pieces, &end) })
 	err = b.Finish()
-	if refusal := b.TakeTrouble(); err == nil && refusal != nil && ingest.IsRefusal(refusal) {
+	if refusal := b.TakeTrouble(); err == nil && refusal != nil && (ingest.IsRefusal(refusal) || !b.HasListed()) {
 		return fmt.Errorf("not all of the stream was taken: %w", refusal)
 	}
 	if err == nil && b.Number() == 0 && ctx.Err() == nil {

@@ -1,7 +1,7 @@
 // Package budget counts the bytes that clients make a gateway hold, before they are allocated.
 //
 // An owner, such as a channel, may have a reservation, within which it is never refused. Beyond that it shares
-// what is left, and may take only as much as it leaves free. Nothing waits, and nothing is taken back.
+// what is left, and may take only as much as it leaves free. No owner loses bytes to another.
 package budget
 
 import (
@@ -20,6 +20,11 @@ const term = 20 * time.Second
 
 // A Budget is safe for any goroutine.
 type Budget struct {
+	// Role names the process, and its section of the settings. It may be replaced before the budget is used.
+	Role string
+	// Reclaim, if set likewise, is asked to free some of an owner's bytes before that is refused. It reports whether it did.
+	Reclaim func(owner string) bool
+
 	limit int
 
 	mu     sync.Mutex
@@ -40,7 +45,7 @@ type account struct {
 
 // New returns a budget of that many bytes.
 func New(limit int) *Budget {
-	return &Budget{limit: limit, owners: map[string]*account{}, paying: map[string]int{}, swept: time.Now()}
+	return &Budget{Role: "gateway", limit: limit, owners: map[string]*account{}, paying: map[string]int{}, swept: time.Now()}
 }
 
 // Limit returns the budget's size.
@@ -110,8 +115,8 @@ func (h *Hold) refusal(a *account, more int) error {
 	if more <= 0 || shared <= 0 || shared <= free {
 		return nil
 	}
-	return fmt.Errorf("this gateway's %w: it has no room for %d KiB beside the %d KiB that it holds for this channel; "+
-		"send less at a time, try another gateway, or raise gateway.memory_mb", ErrFull, (more+1023)>>10, a.used>>10)
+	return fmt.Errorf("this %s's %w: it has no room for %d KiB beside the %d KiB that it holds for this channel; "+
+		"send less at a time, try another gateway, or raise %s.memory_mb", b.Role, ErrFull, (more+1023)>>10, a.used>>10, b.Role)
 }
 
 // A Hold is some of one owner's bytes. It is for one goroutine at a time.
@@ -151,6 +156,14 @@ func (h *Hold) Grow(bytes int) error { return h.Resize(h.size + bytes) }
 
 // Resize sets the hold's size. Only growth can be refused.
 func (h *Hold) Resize(size int) error {
+	for {
+		if err := h.resize(size); err == nil || h.budget.Reclaim == nil || !h.budget.Reclaim(h.owner) {
+			return err
+		}
+	}
+}
+
+func (h *Hold) resize(size int) error {
 	if size == h.size {
 		return nil
 	}

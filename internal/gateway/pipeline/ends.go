@@ -2,9 +2,7 @@ package pipeline
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
@@ -21,8 +19,7 @@ var errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's s
 // Apply stops the encoders of channels that must end, and frees their room. The playlist group closes their playlists. A broadcast is admitted only
 // after a fresh read of the ledger, so one that began after the order has not been seen here yet.
 //
-// It also closes the playlists of broadcasts under old keys. Their senders are refused at their next segments, and are told why.
-// And it withdraws what new convictions show to be wrong.
+// It also withdraws what new convictions show to be wrong.
 func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 	causes := map[string]error{}
 	for _, channel := range update.Ended {
@@ -37,9 +34,6 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		time.AfterFunc(orderTime, func() { p.Playlists.Recheck(func(channel string) bool { return causes[channel] != nil }) })
 	}
 	p.withdrawConvicted(update.GetConvictions())
-	for _, channel := range update.Rotated {
-		p.stopBroadcast(channel)
-	}
 	for _, channel := range update.Dropped {
 		p.channels.Delete(channel)
 	}
@@ -49,17 +43,4 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 func (p *Pipeline) lastBroadcast(channel string) uint64 {
 	state := p.state(channel)
 	return max(state.started.Load(), cmp.Or(state.ladder.Load(), new(broadcastLadder)).broadcast)
-}
-
-// stopBroadcast closes the playlist after a while, unless a later broadcast has it by then. If that fails, silence closes it.
-func (p *Pipeline) stopBroadcast(channel string) {
-	const lastSegment = 3 * time.Second
-	broadcast := p.lastBroadcast(channel)
-	time.AfterFunc(lastSegment, func() {
-		stop := func(ctx context.Context) error { return passing(p.Playlists.Stop(ctx, channel, broadcast)) }
-		if broadcast > 0 && ingest.Persist(context.Background(), stop) == nil {
-			p.Admission.End(channel)
-			slog.Info("broadcast stopped by order", "channel", channel, "broadcast", broadcast)
-		}
-	})
 }

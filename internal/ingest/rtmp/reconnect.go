@@ -63,9 +63,13 @@ func reconnectTo(to *url.URL, cause string) amf0.Object {
 	return append(status("status", "NetConnection.Connect.ReconnectRequest", cause), amf0.ObjectEntry{Key: "tcUrl", Value: to.String()})
 }
 
-// askToRedial asks an encoder that can reconnect to dial its own URL again.
+// askToRedial asks an encoder that can reconnect to dial its own URL again, unless the new process has given up that port.
 func (c *Conn) askToRedial() {
-	if c.caller.reconnects {
+	if !c.caller.reconnects {
+		return
+	}
+	if probe, err := net.DialTimeout("tcp", c.caller.dialled, time.Second); err == nil {
+		probe.Close()
 		c.request.Store(new(reconnectTo(c.caller.ownURL(c.caller.dialled), "the server is being replaced; connect again")))
 	}
 }

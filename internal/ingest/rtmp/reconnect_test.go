@@ -1,9 +1,11 @@
 package rtmp
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 )
@@ -34,4 +36,20 @@ func TestARequestToReconnectAlwaysSaysWhere(t *testing.T) {
 		to, _ := caller{app: "live", tcURL: c.dialled}.reconnectRequest(next).GetString("tcUrl")
 		assert.Equal(t, c.want, to, c.dialled)
 	}
+}
+
+func TestAnEncoderIsNotAskedToRedialAClosedPort(t *testing.T) {
+	port, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	asked := func() bool {
+		c := &Conn{caller: caller{reconnects: true, dialled: port.Addr().String()}}
+		c.askToRedial()
+		return c.request.Load() != nil
+	}
+	assert.True(t, asked())
+	encoder, err := port.Accept() // As a real one's does, it keeps the port from going to another test.
+	require.NoError(t, err)
+	defer encoder.Close()
+	require.NoError(t, port.Close())
+	assert.False(t, asked())
 }

@@ -147,13 +147,14 @@ func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedF
 }
 
 func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
+	askToRedial := sync.OnceFunc(encoder.askToRedial)
 	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
 		b.Expect(encoder.tags.videoTrack != noTrack, encoder.tags.audioTrack != noTrack)
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
 		}
 		if b.ShouldMove() && !encoder.leaving {
-			encoder.askToRedial()
+			askToRedial()
 		}
 		if trouble := b.TakeTrouble(); trouble != nil {
 			encoder.Warn(trouble)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
@@ -262,4 +263,25 @@ func TestAStandbyThatCouldNotGoOnAirIsDroppedThoughItsFirstPreviewPassed(t *test
 		require.False(s.t, s.backup.connected())
 		require.ErrorIs(s.t, s.backup.cause, ingest.ErrOverLimit)
 	})
+}
+
+func TestAnOutageCostsAnEncoderThatIsShortOfMemoryOnlySegments(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		tight := stream
+		tight.memory = 2 << 20
+		e := n.connectAs(tight, "primary", primary)
+		time.Sleep(20 * time.Second)
+		require.True(t, e.connected(), "it fits in calm")
+		lasting(20*time.Second, n.down.Store)
+		time.Sleep(5 * time.Second)
+		require.True(t, e.connected())
+		longest, _ := n.watch(10 * time.Second)
+		assert.Less(t, longest, 3*time.Second)
+	})
+}
+
+func TestANewStandbyTakesNoBreakBetweenBurstsForAFailure(t *testing.T) {
+	var watch standby.Watch
+	status := &pb.AirStatus{Broadcast: 1, Reports: true, SilentMs: 4000}
+	require.Nil(t, watch.Observe(time.Now(), standby.Encoder{Backup: true}, status))
 }

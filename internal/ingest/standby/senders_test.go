@@ -2,6 +2,7 @@ package standby_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
@@ -33,6 +35,8 @@ type kind struct {
 	rushes bool
 	// segmentBytes also sets how many frames a segment has.
 	segmentBytes int
+	// memory, if not 0, is the budget of its process.
+	memory int
 }
 
 const twentyFrames = 120 << 10
@@ -79,7 +83,8 @@ func (n *network) connectAs(k kind, name string, backup bool) *encoder {
 	ctx, end := context.WithCancelCause(context.Background())
 	e := &encoder{network: n, kind: k, name: name, end: end, done: make(chan struct{})}
 	n.encoders = append(n.encoders, e)
-	server := ingest.NewServer(e)
+	server := ingest.NewServerWithin(e, budget.New(cmp.Or(k.memory, 2<<30)))
+	server.Memory.Reclaim = server.ShedOldest
 	server.ReportEncoders, server.Publisher = e.report, k.publisher
 	if k.protocol == ingest.ProtocolHTTP {
 		go e.upload(ctx, upload.New(server, e, "gateway", e))

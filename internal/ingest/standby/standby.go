@@ -98,7 +98,10 @@ func Stays(e Encoder, broadcast uint64, s *pb.AirStatus) bool {
 
 // MayRelieve reports whether a standby may yet go on from a sender that has finished. That sender's last pulse is its word that it has.
 func MayRelieve(s *pb.AirStatus) bool {
-	sends := func(e *pb.EncoderReport) bool { return e.Broadcast == 0 && ms(e.SilentMs) < ReliefWithin }
+	sends := func(e *pb.EncoderReport) bool {
+		// One that has just been replaced may not know that it is a standby.
+		return (e.Broadcast == 0 || Stays(Encoder{Backup: e.Backup}, e.Broadcast, s)) && ms(e.SilentMs) < ReliefWithin
+	}
 	return ms(s.SincePulseMs) < ReliefWithin && (s.Incomplete || slices.ContainsFunc(s.Encoders, sends))
 }
 
@@ -156,8 +159,10 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		patience += e.lastBreak
 	}
 	lost := now.Sub(w.changed) >= patience && !now.Before(w.graceUntil)
+	// A new standby has had no break yet. If it sends in bursts too, its first is over within a Pause.
+	silent := ms(s.SilentMs) >= max(SilentAfter, e.lastBreak+Pause) && now.Sub(w.inTouch) >= Pause
 	switch {
-	case s.Over || lost || ms(s.SilentMs) >= max(SilentAfter, e.lastBreak+Pause):
+	case s.Over || lost || silent:
 		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
 	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= SteadyAfter:
 		return &Cue{Reason: playlist.Failback, Replaces: s.Broadcast}

@@ -199,12 +199,6 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 	return err
 }
 
-// Stop ends a broadcast that its sender has not ended. Segments that are still arriving become gaps.
-func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) error {
-	_, err := c.call(ctx, &pb.Command{Channel: channel, Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Stopped: true}}})
-	return err
-}
-
 // Read returns a view that is no older than any that a gateway had when Read was called.
 // With wait, it blocks until that position has been listed, or the broadcast has ended.
 // It asks the leader, so viewers' reads go through Homes.

@@ -11,3 +11,5 @@
 **Test.** `TestAStandbyGoesOnFromEverySenderThatFinishes`, and the two of a finish during an election.
 
 **Cost.** One unlogged question at each end. ENDLIST comes up to 4 s later after an election, and up to 12 s later beside a standby that is frozen, cut off or unable to start.
+
+`TestAPushThatEndsLeavesThePlaylistToItsStandby` in `e2e` then found one more case: a backup that had just been replaced, and still reported its old broadcast. That now counts as a standby.
