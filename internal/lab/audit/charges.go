@@ -72,10 +72,16 @@ func (c *channel) useOf(s *slot, r *attempt) use {
 
 // mayBeSurplus reports whether a result may be its job's third to answer a cancel. The account does not bear that.
 func (c *channel) mayBeSurplus(s *slot, r *attempt) bool {
-	late := slices.DeleteFunc(slices.Clone(s.attempts), func(o *attempt) bool {
-		return o.Rendition != r.Rendition || !o.delivered() || o.cancelled == record.Never && !c.mayBeLost(o)
-	})
-	return len(late) > 2 && slices.Contains(late, r)
+	mayBeLate := func(o *attempt) bool {
+		return o.delivered() && !c.run.Workers[o.Worker].Referee && (o.cancelled != record.Never || c.mayBeLost(o))
+	}
+	earlier := 0
+	for _, o := range s.attempts {
+		if o != r && o.Rendition == r.Rendition && mayBeLate(o) && (c.mayBeLost(r) || !c.before(c.arrivedBy(r), o.reply.At)) {
+			earlier++
+		}
+	}
+	return mayBeLate(r) && earlier >= 2
 }
 
 // mayLoseCharge reports whether a gateway failed while it held a charge, which it would have lodged between two times.

@@ -29,3 +29,5 @@ Two older tests were meant to cover the stamp, and never did: their pretend work
 
 **Cost.** Such a listing waits for one more run of one job, from its start. That hits the first damaged segment of a channel, 5% of late results, and 5.5% of outputs with a late part.
 If no time is left for the run, the rendition is left out. With no referee connected, one job of every damaged segment runs twice, and is lost if the runs differ. A check by another operator is paid for by the account.
+
+**A further cost,** which a tester saw once. With no referee free, a stamped output is checked by another operator. Two colluders passed that, as they can any check, and no referee judged it afterwards. The old rule would have listed it too, but then convicted them.

@@ -8,7 +8,7 @@
 
 **Fix.** Then the choice is to buy again or to make a gap, so it still buys. The account bears two late results of a job, as it would a hedge of the run and one of its check. Further ones are flagged: they are owed to the account, and staff approve them, since the workers could be its own.
 
-The audit's rule that the fund bears no prize for a listed job now leaves out a job's late results, if it has three or more.
+The audit's rule that the fund bears no prize for a listed job now leaves out a late result that two others of its job may have preceded. A second reader found the first version looser: it left out all three, and counted referees'. The audit does not check that such a result is flagged.
 
 **Tests.** `TestAnAccountBearsOnlyTwoOfAJobsResultsThatCrossTheirCancels`, and a case of `TestWhoBearsAPrize`.
 
