@@ -72,6 +72,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [When a broadcast begins](decisions/ingest/first-frame.md) *(replaced in part)*
 - [A process that holds the encoders](decisions/ingest/ingest-process.md)
 - [Tracks are ordered by their timestamps before they are cut](decisions/ingest/interleaving.md)
+- [One way on air, and one way off](decisions/ingest/one-way-on-and-off-air.md)
 - [Video that pauses while the audio goes on](decisions/ingest/pauses.md) *(replaced in part)*
 - [A picture may not change inside a segment](decisions/ingest/picture-changes.md)
 - [An ingest process passes its TCP sockets on, and pins its SRT callers](decisions/ingest/port-hand-over.md)
@@ -340,6 +341,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [A backup that sent in bursts never went on air](bugs/ingest/backup-in-bursts-never-goes-on-air.md)
 - [A backup threw off a healthy publisher or uploader](bugs/ingest/backup-throws-off-a-healthy-sender.md)
+- [The manual's HAProxy closed the encoders of living processes](bugs/ingest/balancer-closes-living-encoders.md)
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
@@ -347,11 +349,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
 - [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
+- [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
+- [A new key left the playlist open if its gateway restarted](bugs/ingest/new-key-leaves-the-playlist-open.md)
 - [An encoder with a rotated key threw the new one off](bugs/ingest/old-key-fences-new-encoder.md)
 - [An old start that was repeated began a second broadcast](bugs/ingest/old-nonce-starts-again.md)
 - [A gateway forgot positions that it had to report](bugs/ingest/older-note-cancels-a-newer.md)
+- [An outage of 12 s dropped encoders from a lightly loaded ingest process](bugs/ingest/outage-drops-encoders-for-memory.md)
 - [A gateway held its own pause against its senders](bugs/ingest/own-pause-held-against-senders.md)
 - [A gateway that woke from a pause dropped its encoders as idle](bugs/ingest/pause-drops-encoders.md)
 - [The playlist closed though a backup waited](bugs/ingest/playlist-closes-though-a-backup-waits.md)
@@ -362,6 +367,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The stream key alone took a publisher's channel off air](bugs/ingest/publisher-only-taken-by-stream-key.md)
 - [A publisher let a segment die on a slow path](bugs/ingest/publisher-slow-path.md)
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
+- [`tombola publish` exited 0 though nothing was listed](bugs/ingest/publisher-succeeds-with-only-gaps.md)
+- [A push reopens a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
 - [A refused push fixed the ladder of a broadcast that had not begun](bugs/ingest/refused-push-fixes-a-ladder.md)
@@ -372,6 +379,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The first segment after funds return is lost in an old gap](bugs/ingest/reused-position-had-become-a-gap.md)
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
+- [A segment that only a frozen gateway has gets no gap in time](bugs/ingest/segments-that-nobody-can-report.md)
 - [Who may take a channel](bugs/ingest/senders.md)
 - [A silent encoder came back on air by itself](bugs/ingest/silent-encoder-resumes.md)
 - [A standby's segments were listed 8.5 s after ingest](bugs/ingest/spares-listed-late.md)
@@ -388,6 +396,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A standby was previewed only once](bugs/ingest/standby-previewed-once.md)
 - [A standby that had missed one answer never went on air](bugs/ingest/standby-that-missed-an-answer.md)
 - [A stream whose start waited for the ledger was listed up to 12 s late](bugs/ingest/start-in-outage-lists-late.md)
+- [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
 - [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
 
@@ -503,6 +512,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
 - [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
+- [An export kept a withdrawn segment, and never replaced a damaged one](bugs/recording/export-keeps-withdrawn-and-damaged-files.md)
 - [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)
@@ -648,6 +658,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Long runs of gaps held up other channels' gap events](bugs/staff/leaps-starve-gap-events.md)
 - [A pause of the ledger was put down to workers](bugs/staff/ledger-wait-booked-as-compute.md)
 - [An account's limits missed the channels that staff created](bugs/staff/limits-miss-staffs-channels.md)
+- [In an outage of the ledger, a customer's list got 429](bugs/staff/list-gets-429-in-an-outage.md)
 - [`network keys` forgot admins at a restart](bugs/staff/network-keys-forgets-admins.md)
 - [A null account made a token for every account](bugs/staff/null-makes-a-token-for-everyone.md)
 - [A node on an old disk gave private video to a revoked key](bugs/staff/old-disk-gives-video-to-a-revoked-key.md)
@@ -800,6 +811,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [On a phone, a tap pressed a control that had faded](bugs/viewers/player-tap-presses-a-faded-control.md)
 - [A channel that had just been made private was served without a token](bugs/viewers/private-channel-is-served-without-a-token.md)
 - [A segment that had left the playlist died with one gateway](bugs/viewers/removed-segment-lost-with-gateway.md)
+- [A viewer whose token had been renewed still got a 403](bugs/viewers/renewed-token-still-gets-a-403.md)
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
 - [A revoked admin's playback token played on](bugs/viewers/revoked-admins-token-plays-on.md)
 - [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
