@@ -340,6 +340,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ingest
 
 - [A backup that sent in bursts never went on air](bugs/ingest/backup-in-bursts-never-goes-on-air.md)
+- [A backup takes the last positions of a primary that finished in an outage](bugs/ingest/backup-takes-a-finished-primarys-positions.md)
 - [A backup threw off a healthy publisher or uploader](bugs/ingest/backup-throws-off-a-healthy-sender.md)
 - [The manual's HAProxy closed the encoders of living processes](bugs/ingest/balancer-closes-living-encoders.md)
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
@@ -349,7 +350,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
 - [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
-- [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
+- [A gateway that loses its workers makes gaps before its channels move](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
 - [A new key left the playlist open if its gateway restarted](bugs/ingest/new-key-leaves-the-playlist-open.md)
@@ -696,6 +697,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A test of bans sometimes had nobody to ban](bugs/tests-and-docs/referees-cut-caught-nobody.md)
 - [The lab's report counts a late void as pay](bugs/tests-and-docs/report-misses-a-late-void.md)
 - [The search for an order tries draws too soon](bugs/tests-and-docs/search-tries-draws-too-soon.md)
+- [A second guard hid a planted fault](bugs/tests-and-docs/second-guard-hides-a-planted-fault.md)
 - [Five tests failed by chance](bugs/tests-and-docs/tests-that-failed-by-chance.md)
 
 ### Timestamps
@@ -732,6 +734,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
 - [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
+- [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
@@ -740,6 +743,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
 - [An uploader was taken for a rival of its own](bugs/uploads/lone-uploader-is-its-own-rival.md)
 - [Uploads that were lost on their way got no gap](bugs/uploads/lost-files-get-no-gap.md)
+- [With reset timestamps, a lost second file gets no gap](bugs/uploads/lost-second-file-gets-no-gap.md)
 - [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
 - [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
@@ -772,6 +776,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Uploads vanished, or had late gaps, after the ledger was back](bugs/uploads/uploads-after-an-outage.md)
 - [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md) *(replaced)*
 - [Whose an upload is](bugs/uploads/whose-upload.md) *(replaced)*
+- [A file that is passed to a gateway which has just woken is a gap too early](bugs/uploads/woken-gateway-makes-an-early-gap.md)
 - [An uploader whose numbers wrap loses files](bugs/uploads/wrapped-numbers-lose-files.md) *(replaced)*
 - [An uploader whose numbers wrap is replaced by itself](bugs/uploads/wrapped-numbers-restart.md) *(replaced)*
 

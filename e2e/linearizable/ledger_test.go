@@ -64,16 +64,19 @@ func TestMoneyUnderFaults(t *testing.T) {
 
 func TestBrokenLedgersAreCaught(t *testing.T) {
 	t.Parallel()
-	for name, edit := range map[string]mutant.Edit{
-		"any node answers a read": {
+	for name, edits := range map[string][]mutant.Edit{
+		"any node answers a read": {{
 			File: "internal/ledger/service.go", Old: "(none T, err error) {",
 			New: "(none T, err error) {\n_, balances := any(none).(interface{ GetEscrow() uint64 })\nif value, err := read(); balances && err == nil { return value, nil }",
-		},
-		"a void after the draw": {File: "internal/ledger/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil"},
+		}, {
+			// Or the check of the caller's key would bring the node up to date.
+			File: "internal/ledger/revocations.go", Old: "map[string]keyCheck{", New: "map[string]keyCheck{\napi.LedgerServiceGetAccountProcedure: byMethod,",
+		}},
+		"a void after the draw": {{File: "internal/ledger/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, mutant.Build(t, "./cmd/tombola", edit), 3)
+			w := newWorld(t, mutant.Build(t, "./cmd/tombola", edits...), 3)
 			require.NoError(t, w.play(t))
 			assert.True(t, slices.ContainsFunc(w.customers, func(c *customer) bool {
 				result, _ := w.check(c)

@@ -20,9 +20,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A gateway that hears no worker keeps a segment that it has bought for unheardWorkersWait. Another gateway then still has time for it.
-const unheardWorkersWait = 2500 * time.Millisecond
-
 // errWantsWhole says that a segment cannot be followed as it arrives, and should be tried again at its end.
 var errWantsWhole = errors.New("the segment can be taken only whole")
 
@@ -36,7 +33,7 @@ type transcoding struct {
 	room    room
 	funds   *fleet.Funds
 	claim   *playlink.Claim
-	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to make it.
+	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to give it to.
 	reopened, withdrawn bool
 	times               status.Times
 	// left says that its sender has turned to another gateway, and closed that its workers were sent a trailer of this one's own.
@@ -105,15 +102,10 @@ func (t *transcoding) mayBuy() bool { return t.closed.Load() || t.claim.Sure() }
 func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
-	for lost, handedBack := t.claim.Lost(), false; ; {
+	for lost := t.claim.Lost(); ; {
 		select {
 		case <-t.Done():
-			unfinished := len(t.Outputs) < len(t.Ladder)
-			if handedBack && unfinished && !t.withdrawn {
-				t.withdrawn = true
-				p.Fleet.Bill(&t.Segment, nil, flagged) // As its gap would have been.
-			}
-			return abandoned && unfinished
+			return abandoned && len(t.Outputs) < len(t.Ladder)
 		case <-lost:
 			lost = nil
 			p.Fleet.Abandon(&t.Segment)
@@ -125,10 +117,6 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 			} else if !t.in.Pinned && p.Peers.PassingOn() {
 				// Workers that were given it may only be unheard, and would be paid beside another gateway's.
 				t.withdrawn = t.withdrawn || p.Fleet.Withdraw(&t.Segment)
-				if time.Since(t.end) >= unheardWorkersWait && t.times.Made.IsZero() {
-					handedBack = true
-					p.Fleet.Abandon(&t.Segment)
-				}
 			}
 		}
 	}
