@@ -793,6 +793,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
+- [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md)
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
 - [The shipped nginx ended viewers in an outage if one gateway was down](bugs/viewers/nginx-ends-viewers-in-an-outage.md)
 - [The shipped nginx logged playback tokens](bugs/viewers/nginx-logs-a-token.md)
