@@ -346,6 +346,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
+- [An old ingest unit that crashes takes the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
 - [A dead connection took the channel from the live one](bugs/ingest/dead-connection-takes-channel.md)
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
@@ -527,6 +528,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
 - [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
 - [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
+- [Five faults of recordings that are still open](bugs/recording/open-faults-of-the-store.md)
 - [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
 - [Segments were gone before a late recorder asked](bugs/recording/recorders-late-for-a-segment.md)
 - [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
