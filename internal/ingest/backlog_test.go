@@ -180,3 +180,30 @@ func TestAnEncoderThatReconnectsDoesNotWaitForItsSilentConnection(t *testing.T) 
 		assert.Equal(t, []uint32{60, 29}, ended, "the segment that was open is ended, and not abandoned")
 	})
 }
+
+func TestAStreamsSegmentsAfterAShortStallKeepTheirOwnSixSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 4300 * time.Millisecond
+		p, _ := watched()
+		p.submit = func(submitted) error { time.Sleep(3 * time.Second); return nil }
+		stream, feed := io.Pipe()
+		began := time.Now()
+		stallEnds := began.Add(5800*time.Millisecond + stall)
+		go func() {
+			defer feed.Close()
+			for i, packet := range slices.Collect(slices.Chunk(piece(0, 24_000), mpegts.PacketBytes)) {
+				if time.Sleep(time.Until(began.Add(time.Duration(i-2) * frameTime))); time.Until(stallEnds) <= stall {
+					time.Sleep(time.Until(stallEnds))
+				}
+				_, _ = feed.Write(packet)
+			}
+		}()
+		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream))
+		captured := began
+		for _, s := range p.listed() {
+			captured = captured.Add(time.Duration(s.Source.DurationMs) * time.Millisecond)
+			came := slices.MaxFunc([]time.Time{captured, stallEnds}, time.Time.Compare)
+			assert.Less(t, s.Ingested.Sub(came), 100*time.Millisecond, "the 6 s of position %d began late", s.Source.Position)
+		}
+	})
+}

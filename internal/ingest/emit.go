@@ -22,7 +22,7 @@ const (
 	// Its renditions are held in memory that all channels share.
 	maxLeadMs  = 60_000
 	maxSpeedMs = 1100
-	// An upload that is more than maxLateness late begins a backlog, whose rest waits its turn.
+	// A segment that is more than maxLateness late begins a backlog, whose rest waits its turn.
 	// So 6 s of video leave together at most, which any fleet that keeps up with real time lists in time.
 	maxLateness = 4 * time.Second
 	// A shorter segment counts as minCostMs.
@@ -265,15 +265,15 @@ func (b *Broadcast) trailer(f *Flight, c datedChunk) segment.Trailer {
 	return end
 }
 
-// lead returns how far a segment is ahead of its sender's schedule. A late upload has a negative lead,
-// which keeps the schedule where it was, so that the punctual upload behind it does not seem early.
+// lead returns how far a segment is ahead of its sender's schedule. A late one has a negative lead,
+// which keeps the schedule where it was, so that the punctual one behind it does not seem early.
 func (b *Broadcast) lead(ingested time.Time) time.Duration {
 	lead := b.due.Sub(ingested)
 	if b.realTime {
 		lead = min(lead, 0) // Any lead that it had was a backlog.
 	}
-	if isStream := b.upload.arrived.IsZero(); isStream || b.due.IsZero() {
-		return max(lead, 0)
+	if b.due.IsZero() {
+		return 0
 	}
 	return max(lead, -maxLateness)
 }

@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // passOnAfter has a gateway refuse the second file 0.6 s before the other two recover from a fault. Its sender retries after 2.5 s.
@@ -40,9 +38,6 @@ func passOnAfter(t *testing.T, kind faultKind) (listings string) {
 
 func TestAFileThatIsPassedToAJustWokenGatewayKeepsItsSixSeconds(t *testing.T) {
 	const symptom = "the file became a gap before its 6 s were over"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	require.Equal(t, "LL", passOnAfter(t, cutFromPeers), "with no pause")
 	require.Equal(t, "LL", passOnAfter(t, pause), symptom)
 }

@@ -1,15 +1,18 @@
 package ingest_test
 
 import (
+	"bytes"
 	"fmt"
+	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -49,9 +52,6 @@ func (s lossySender) file(index int) []byte {
 
 func TestAFileLostAtAWrapIsAGapThoughTimestampsAreReset(t *testing.T) {
 	const symptom = "the file that was lost at the wrap has no gap"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	sender, want := lossySender{lost: 4, wrap: 5}, []proof.Position{0, 1, 2, 3, 5, 6, 7}
 	require.Equal(t, want, sender.listedPositions(t), "with timestamps that go on")
 	sender.resetsClock = true
@@ -60,11 +60,70 @@ func TestAFileLostAtAWrapIsAGapThoughTimestampsAreReset(t *testing.T) {
 
 func TestALostSecondFileIsAGapThoughTimestampsAreReset(t *testing.T) {
 	const symptom = "the lost second file has no gap"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	sender, want := lossySender{lost: 1, wrap: 100}, []proof.Position{0, 2, 3, 4, 5, 6, 7}
 	require.Equal(t, want, sender.listedPositions(t), "with timestamps that go on")
 	sender.resetsClock = true
 	require.Equal(t, want, sender.listedPositions(t), symptom)
+}
+
+// sendReset uploads files with reset timestamps in real time, but for those that are late by so much. A negative time loses one.
+func sendReset(t *testing.T, files int, name func(index int) string, late map[int]time.Duration) (listed []proof.Position) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		for i := range files {
+			requests.Go(func() {
+				if time.Sleep(late[i]); late[i] >= 0 {
+					u.request(http.MethodPut, "/live/"+key+"/"+name(i), bytes.NewReader(lossySender{resetsClock: true}.file(i)))
+				}
+			})
+			time.Sleep(2 * time.Second)
+		}
+		requests.Wait()
+		listed = u.positions()
+	})
+	return listed
+}
+
+func positionsBut(count int, gaps ...int) (positions []proof.Position) {
+	for i := range count {
+		if !slices.Contains(gaps, i) {
+			positions = append(positions, proof.Position(i))
+		}
+	}
+	return positions
+}
+
+func TestAnyLostFilesAreGapsThoughTimestampsAreResetAndNumbersWrap(t *testing.T) {
+	const files, wrap = 16, 6
+	for _, id := range []string{"@1/", ""} {
+		name := func(i int) string { return fmt.Sprintf("%s%d.ts", id, i%wrap) }
+		for first := 1; first < files-3; first++ {
+			for _, second := range []int{first, first + 1, first + 2} {
+				listed := sendReset(t, files, name, map[int]time.Duration{first: -1, second: -1})
+				assert.Equal(t, positionsBut(files, first, second), listed, "id %q, without %d and %d", id, first, second)
+			}
+		}
+	}
+}
+
+func TestAFileThatWasPassedOverAtAWrapStaysAGapThoughTimestampsAreReset(t *testing.T) {
+	const files, wrap = 18, 6
+	name := func(i int) string { return fmt.Sprintf("@1/%d.ts", i%wrap) }
+	for _, passed := range []int{wrap - 1, wrap, 2*wrap - 1, 2 * wrap} {
+		assert.Equal(t, positionsBut(files, passed), sendReset(t, files, name, map[int]time.Duration{passed: 4500 * time.Millisecond}), "file %d", passed)
+	}
+}
+
+func TestALateFileWithResetTimestampsMakesNoGap(t *testing.T) {
+	const files = 12
+	clock := func(layout string) func(int) string {
+		return func(i int) string {
+			return "@1/" + time.Date(2030, 1, 1, 8, 59, 50+2*i, 0, time.UTC).Format(layout) + ".ts"
+		}
+	}
+	for _, name := range []func(int) string{clock("150405"), clock("20060102150405"), func(i int) string { return fmt.Sprintf("%d.ts", i%5) }} {
+		for late := 1; late < files; late++ {
+			assert.Equal(t, positionsBut(files), sendReset(t, files, name, map[int]time.Duration{late: 1300 * time.Millisecond}), name(late))
+		}
+	}
 }

@@ -8,15 +8,11 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestUploadsThatWereRefusedForFundsGetNoLateGapsFromTheNextOwner(t *testing.T) {
 	const symptom, last = "refused files became gaps long after they came", 6
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	withUploads(t, func(u *uploads) {
 		u.submit = func(s submitted) error {
 			if number := s.UploadPart().File.Number; number > 0 && number < last {
@@ -32,5 +28,24 @@ func TestUploadsThatWereRefusedForFundsGetNoLateGapsFromTheNextOwner(t *testing.
 		u.group.servers.Delete("g1")
 		u.beside(member{u.group, 2}).ok(last, piece(last, 2000))
 		assert.Equal(u.t, []proof.Position{0, 1}, u.positions(), symptom)
+	})
+}
+
+func TestAFileThatIsLostAfterRefusedOnesIsAGapAtTheNextOwner(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.submit = func(s submitted) error {
+			if number := s.UploadPart().File.Number; number == 2 || number == 3 {
+				return ingest.ErrNoFunds
+			}
+			return nil
+		}
+		for number := range 4 {
+			u.put(number, piece(number, 2000))
+			time.Sleep(2 * time.Second)
+		}
+		u.group.servers.Delete("g1")
+		time.Sleep(2 * time.Second)
+		u.beside(member{u.group, 2}).ok(5, piece(5, 2000))
+		assert.Equal(u.t, []proof.Position{0, 1, 3}, u.positions())
 	})
 }

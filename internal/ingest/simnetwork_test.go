@@ -24,6 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/ingesttest"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -408,6 +409,7 @@ func (g *simGateway) Forward(name string, r *http.Request) (*http.Response, erro
 		time.Sleep(forwardSilence)
 		return nil, io.ErrNoProgress
 	}
+	r = r.WithContext(connlimit.WithHandshake(r.Context(), to.connectedSince()))
 	g.background.Go(func() {
 		// As a socket does, this takes the body though the other gateway is paused. That may read it long after it was given up.
 		r.Body = io.NopCloser(gatedReader{r.Body, g})
@@ -432,6 +434,16 @@ func (g *simGateway) Forward(name string, r *http.Request) (*http.Response, erro
 			}
 		}
 	}
+}
+
+// connectedSince returns the earliest that another gateway's connection to this one can have been made. None outlasts forwardSilence.
+func (g *simGateway) connectedSince() time.Time {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if f := g.lastSleep; f != nil && f.until.Sub(f.from) > forwardSilence {
+		return f.until
+	}
+	return time.Time{}
 }
 
 func (g *simGateway) isAlone() bool {

@@ -31,8 +31,12 @@ func (s *Server) present() Arrival {
 }
 
 // Arrival dates a request that has just been read. If the process has only just woken, it may have come at any time in its sleep.
-func (s *Server) Arrival() Arrival {
+func (s *Server) Arrival() Arrival { return s.ArrivalAfter(time.Time{}) }
+
+// ArrivalAfter is Arrival for a request that cannot have been sent before some time.
+func (s *Server) ArrivalAfter(earliest time.Time) Arrival {
 	total, lately := s.slept()
+	lately = min(lately, time.Since(earliest))
 	return Arrival{time.Now().Add(-lately), total - lately}
 }
 

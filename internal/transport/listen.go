@@ -190,7 +190,7 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 		return
 	}
 	keep()
-	conn := tls.Server(raw, l.config)
+	conn, greeted := tls.Server(raw, l.config), time.Now()
 	raw.greeting = true
 	err := conn.HandshakeContext(ctx)
 	if raw.greeting = false; raw.endTurn != nil {
@@ -213,7 +213,7 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 		served = connlimit.CountHeads(conn)
 	}
 	build := Build{Release: identity.ReleaseOf(state), Knows: raw.peerKnows, Mismatched: state.NegotiatedProtocol == identity.NoCommonProtocol, Connected: true}
-	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(state), origin: origin, build: build})
+	l.server.enter(served, &peerConn{socket: raw, greeted: greeted, peer: identity.PeerOf(state), origin: origin, build: build})
 	if !l.announce(arrival{conn: served}) {
 		_ = raw.Close()
 		l.server.leave(served)

@@ -70,10 +70,12 @@ type Server struct {
 
 // A peerConn is a connection whose peer has proved its key.
 type peerConn struct {
-	socket net.Conn
-	peer   identity.Peer
-	origin string
-	build  Build
+	// greeted is when its handshake began here.
+	greeted time.Time
+	socket  net.Conn
+	peer    identity.Peer
+	origin  string
+	build   Build
 
 	// The server's lock guards these.
 	trust Trust
@@ -180,7 +182,11 @@ type peerConnKey struct{}
 func (s *Server) withPeerConn(ctx context.Context, conn net.Conn) context.Context {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return context.WithValue(ctx, peerConnKey{}, s.conns[conn])
+	peer := s.conns[conn]
+	if peer != nil {
+		ctx = connlimit.WithHandshake(ctx, peer.greeted)
+	}
+	return context.WithValue(ctx, peerConnKey{}, peer)
 }
 
 // PeerOf returns who made a request to a Server, given the request's context.

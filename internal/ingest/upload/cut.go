@@ -88,7 +88,7 @@ func (c *channel) beginFile(b *ingest.Broadcast, f *file, e *entry) {
 
 // cut gives a broadcast the file's frames from an index on.
 func (c *channel) cut(b *ingest.Broadcast, f *file, e *entry, from int) {
-	a, bytes := e.answer, f.bytes
+	a, bytes, record, arrived := e.answer, f.bytes, e.UploadRecord, e.arrived
 	a.seal(b.AddUpload(&f.frames, f.described, from, ingest.UploadArrival{At: e.arrived, Doubt: f.arrival.doubt, Unread: c.server.Unread(f.arrival.since)}))
 	c.program.Store(uint32(f.program))
 	c.lastCut.Store(new(c.server.Awake()))
@@ -96,6 +96,9 @@ func (c *channel) cut(b *ingest.Broadcast, f *file, e *entry, from int) {
 		// Each upload is held twice, as bytes and as frames, and so are the renditions of the last few.
 		if <-a.done; !a.failed() {
 			c.server.Reserve(c.name, bytes*6/5+a.renditionBytes, ingest.StreamBytes)
+		} else if a.void() {
+			record.Age = time.Since(arrived)
+			_, _ = c.claim(playlist.UploadClaim{Waived: &record}) // If this fails, the next refusal covers it.
 		}
 	}()
 }

@@ -16,6 +16,8 @@ const (
 // A history is what an owner knows of a channel's uploads: the playlist group's record when it became the owner, and all that it has taken since.
 type history struct {
 	entries []*entry // by serial
+	// waived is the last file that an earlier epoch took after those, and refused with no position. It is nil once the cursor has moved.
+	waived *entry
 	// broadcast is the channel's newest. If an upload began it, the cursor is its last entry.
 	broadcast uint64
 	onAir     bool
@@ -114,7 +116,7 @@ func (h *history) knows(sender uint32) bool {
 // add moves the cursor.
 func (h *history) add(e *entry, now time.Time) {
 	h.entries = append(slices.Delete(h.entries, 0, max(len(h.entries)+1-playlist.RememberedUploads, 0)), e)
-	h.heard, h.moved, h.refused = e.arrived, now, nil
+	h.heard, h.moved, h.refused, h.waived = e.arrived, now, nil, nil
 	if old := len(h.entries) - 1 - repliedUploads; old >= 0 {
 		h.entries[old].dropRenditions()
 	}
@@ -214,6 +216,9 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 			e.answer, own.answer = own.answer, nil
 		}
 		h.entries = append(h.entries, e)
+	}
+	if h.waived = nil; uploads.Waived != nil && uploads.Waived.Broadcast == h.broadcast {
+		h.waived = &entry{UploadRecord: *uploads.Waived, arrived: now.Add(-uploads.Waived.Age), inherited: true}
 	}
 	for _, e := range old {
 		e.dropRenditions()

@@ -91,7 +91,7 @@ func (c *channel) mustYield(f *file, v verdict) bool {
 	}
 	return slices.ContainsFunc(whole, func(other *file) bool {
 		theirs, _ := c.judge(other)
-		return goesBefore(other, theirs, f, v)
+		return c.history.goesBefore(other, theirs, f, v)
 	})
 }
 
@@ -110,7 +110,7 @@ func (c *channel) arrivesBefore(other, f *file, v verdict) bool {
 }
 
 // goesBefore orders two whole files, of which the second is not next.
-func goesBefore(other *file, theirs verdict, f *file, ours verdict) bool {
+func (h *history) goesBefore(other *file, theirs verdict, f *file, ours verdict) bool {
 	a, b := &other.described, &f.described
 	lower := sameSeries(a, b) && a.Number < b.Number
 	switch {
@@ -119,8 +119,8 @@ func goesBefore(other *file, theirs verdict, f *file, ours verdict) bool {
 	case theirs == repeat, theirs == skipped, theirs == ousted:
 		return false
 	case theirs == later && ours == later:
-		if resetsClock(a, b) {
-			return lower
+		if from := h.cursor().File.Number + 1; resetsClock(a, b) {
+			return sameSeries(a, b) && a.Number-from < b.Number-from // A number that has wrapped overflows, and so goes last.
 		}
 		return b.Begin.Sub(a.Begin) > 0
 	case theirs == later && ours == stranger:

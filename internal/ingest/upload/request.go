@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -43,7 +44,7 @@ type request struct {
 func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) {
 	defer s.limitReading(w)()
 	r := &request{
-		Request: ingest.Request{StreamKey: hr.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: hr.RemoteAddr, Came: s.Arrival()},
+		Request: ingest.Request{StreamKey: hr.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: hr.RemoteAddr, Came: s.ArrivalAfter(connlimit.Handshake(hr.Context()))},
 		ctx:     context.WithoutCancel(hr.Context()), http: hr, unsized: hr.ContentLength < 0,
 	}
 	if forwarded {

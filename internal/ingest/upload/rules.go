@@ -51,9 +51,10 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 		}
 		return next, nil
 	}
+	if v, atWrap := h.judgeAtWrap(f, arrived); atWrap && earlier == nil {
+		return v, nil
+	}
 	switch {
-	case earlier == nil && h.sending(arrived) && h.wrapsWithoutClock(f):
-		return next, nil
 	case earlier != nil && !h.isReplay(earlier, arrived, now):
 		return repeat, earlier
 	case outsider != nil && h.keepsOut(outsider, arrived, now) && !h.mayBeOwn(f, outsider, arrived):
@@ -126,17 +127,6 @@ func (h *history) follows(f *playlist.UploadFile, suspect bool) bool {
 	asUsual := found.has(h.habit()) && found.hasOrder()
 	plausible := found.has(sameAddress|nextNumber) || found.has(samePattern|nextNumber|adjoiningClock)
 	return asUsual || plausible && !suspect
-}
-
-// wrapsWithoutClock reports whether a file 0 is from a sender whose files all have the same timestamps.
-// Nothing then tells a wrap from a restart, and nothing is lost by going on.
-func (h *history) wrapsWithoutClock(f *playlist.UploadFile) bool {
-	run := h.run()
-	if f.Number != 0 || len(run) < 2 {
-		return false
-	}
-	before, cursor := &run[len(run)-2].File, &run[len(run)-1].File
-	return signsOf(cursor, f).has(sameAddress) && resetsClock(before, cursor) && resetsClock(cursor, f)
 }
 
 // mayFollowLater reports whether a file would follow the cursor, but for some that are missing.

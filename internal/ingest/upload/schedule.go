@@ -11,39 +11,82 @@ import (
 // This file says how far a later file is from the cursor, in files and in time. It does no I/O and reads no clock.
 
 // countsFiles reports whether the sender on air mostly numbers its files one by one, as one that names them by a clock does not.
-func (h *history) countsFiles() bool {
-	run, steps := h.run(), 0
+func (h *history) countsFiles() bool { return h.votesForCounting() > 0 }
+
+// votesForCounting returns how many more of the broadcast's steps fit a count of files than do not. A wrap has no vote.
+func (h *history) votesForCounting() (votes int) {
+	run := h.run()
 	for i := 1; i < len(run); i++ {
-		if run[i].File.Number == run[i-1].File.Number+1 {
-			steps++
+		before, e := run[i-1], run[i]
+		if fitsACount(before, &e.File, e.arrived) {
+			votes++
+		} else if e.File.Number > before.File.Number {
+			votes--
 		}
 	}
-	return 2*steps >= len(run)
+	return votes
 }
 
-// missing returns how many files lie between the cursor and a later one: as many as its number shows, if time shows a hole too.
+// fitsACount reports whether a file has the next number, or came just when it would have if each number between were a file.
+func fitsACount(before *entry, f *playlist.UploadFile, arrived time.Time) bool {
+	last := &before.File
+	if f.Number <= last.Number+1 {
+		return f.Number > last.Number
+	}
+	late := arrived.Sub(before.arrived) - time.Duration(min(f.Number-last.Number, 1<<20))*length(f)
+	beginsACount := before.First && last.Number <= 1 && last.Stem == last.Pattern // A clock seldom begins so.
+	return late >= -tolerance(f) && (late <= tolerance(f) || beginsACount)
+}
+
+// missing returns how many files lie between the cursor and a later one, and need a gap.
 func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
-	cursor := h.cursor()
-	last, silence := &cursor.File, max(arrived.Sub(cursor.arrived), 0)
+	count := h.missingAfter(h.cursor(), f, arrived)
+	if h.waived != nil {
+		count = min(count, h.missingAfter(h.waived, f, arrived))
+	}
+	return count
+}
+
+// missingAfter returns how many files lie between two: as many as their numbers show, if time shows a hole too.
+func (h *history) missingAfter(before *entry, f *playlist.UploadFile, arrived time.Time) int {
+	last, silence := &before.File, max(arrived.Sub(before.arrived), 0)
 	each, hole, resets := max(length(last), length(f), shortestFile), f.Begin.Sub(last.End), resetsClock(last, f)
 	if resets {
 		hole = silence - length(f)
 	}
 	byTime, number := uint64(max(hole+each/2, 0)/each), numberAfter(last, f)
 	count := min(number-last.Number-1, byTime)
+	counted := h.countsFiles() || h.votesForCounting() == 0 && fitsACount(before, f, arrived)
 	switch {
-	case !resets && hole <= tolerance(last), resets && number <= last.Number:
+	case !resets && hole <= tolerance(last):
 		return 0
+	case resets && number <= last.Number:
+		count = h.missingAtWrap(before, f, arrived)
 	case number <= last.Number:
 		count = byTime
-	case h.countsFiles() && (!resets || number-last.Number-1 <= uint64(h.lateness(arrived)/each)+maxOvertaken):
+	case counted && (!resets || number-last.Number-1 <= uint64(h.lateness(arrived)/each)+maxOvertaken):
 		count = number - last.Number - 1
 	case resets: // Its numbers may be a clock's seconds, and the file only late.
-		named := time.Duration(min(number-last.Number, 1<<20)) * time.Second
-		count = min(count, uint64(max(named-each/2, 0)/each))
+		count = min(count, uint64(max(namedSeconds(last, f)-each/2, 0)/each))
 	}
 	// A sender whose numbers and timestamps have both jumped cannot have lost more than it had the time to send.
 	return int(min(count, uint64(silence/each)+playlist.RememberedUploads))
+}
+
+// namedSeconds returns the least time that can lie between two files that are named by a clock. That may be written as HHMMSS.
+func namedSeconds(last, f *playlist.UploadFile) time.Duration {
+	const day = 24 * 60 * 60
+	passed := numberAfter(last, f) - last.Number
+	from, isTime := secondOfDay(last.Number)
+	if to, isTimeToo := secondOfDay(f.Number); isTime && isTimeToo {
+		passed = min(passed, (to+day-from)%day)
+	}
+	return time.Duration(min(passed, day)) * time.Second
+}
+
+func secondOfDay(hhmmss uint64) (second uint64, isTime bool) {
+	hours, minutes, seconds := hhmmss/10_000%100, hhmmss/100%100, hhmmss%100
+	return (hours*60+minutes)*60 + seconds, hours < 24 && minutes < 60 && seconds < 60
 }
 
 // lateness returns how much of the time up to an arrival the broadcast's files do not fill.

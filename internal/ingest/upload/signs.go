@@ -111,7 +111,8 @@ func comesAfter(last, f *playlist.UploadFile) bool {
 	}
 	missing := time.Duration(min(number-last.Number-1, 1<<20))
 	least, most := max(missing-maxLost, 0)*shortestFile-tolerance(last), near+missing*max(longestFile, length(last))
-	return resetsClock(last, f) && missing <= playlist.RememberedUploads || gap.Abs() <= tolerance(last) || least <= gap && gap <= most
+	fewMissing := missing <= playlist.RememberedUploads || namedSeconds(last, f) <= longestWrapSkip
+	return resetsClock(last, f) && fewMissing || gap.Abs() <= tolerance(last) || least <= gap && gap <= most
 }
 
 // liesBetween reports whether a file fits the hole between two that were listed one after the other.

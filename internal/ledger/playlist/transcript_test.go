@@ -89,7 +89,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd.GetStart().UploadEpoch = uint64(option["epoch"])
 		cmd.GetStart().Sender = Sender{uint32(option["unread"]), uint64(option["follows"]), option["yields"] == 1, option["gone"] == 1, uint64(option["ends"]), 0, Switch{}}.Proto()
 	case "claim":
-		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1, nil}
+		claim := UploadClaim{fmt.Sprint("gw", via), fmt.Sprint("gw", option["displaces"]), option["renew"] == 1, nil, nil}
 		cmd.Op = &pb.Command_UploadClaim{UploadClaim: claim.Proto()}
 	case "tried":
 		try := FirstTry{Serial: uint64(option["upload"]), Hash: uint64(option["hash"]), Age: time.Duration(number(words[1])) * time.Millisecond}

@@ -82,7 +82,7 @@ func (l *leader) anyCommand(t *rapid.T) *pb.Command {
 	case "list":
 		return decideOf(cmd, listingBy("gateway"), l.machine.Now()+30_000)
 	case "claim":
-		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew"), nil}
+		claim := UploadClaim{fmt.Sprint(gateway), fmt.Sprint(rapid.Uint64Range(0, testGateways).Draw(t, "displaces")), rapid.Bool().Draw(t, "renew"), nil, nil}
 		if rapid.Bool().Draw(t, "first try") {
 			claim.FirstTry = &FirstTry{part.Serial, part.File.Hash, deadlines.Gap / 2}
 		}

@@ -85,6 +85,8 @@ type UploadClaim struct {
 	Renew bool
 	// FirstTry, if set, brings an upload's deadline forward.
 	FirstTry *FirstTry
+	// Waived, if set, is an upload that its owner has refused for lack of funds or room. That gets no position, and so no gap.
+	Waived *UploadRecord
 }
 
 // A FirstTry is a request that was held up at a gateway, while a retry of it got the position.
@@ -110,4 +112,6 @@ type Uploads struct {
 	Quiet, Idle time.Duration
 	// Records has the last uploads, oldest first.
 	Records []UploadRecord
+	// Waived is the last that a claim named, if it came after all of those. It is nil before version 7.
+	Waived *UploadRecord
 }

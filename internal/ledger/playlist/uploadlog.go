@@ -32,6 +32,8 @@ type uploadLog struct {
 	broadcast uint64
 	ordered   bool
 	records   []storedUpload // by serial
+	// waived came after them, and needs no position. Its Serial is 0 if there is none.
+	waived storedUpload
 }
 
 type storedUpload struct {
@@ -65,7 +67,7 @@ func (u *uploadLog) expires() Time {
 
 func (u *uploadLog) expire(now Time) {
 	if u.expires() <= now {
-		u.records = nil
+		u.records, u.waived = nil, storedUpload{}
 	}
 }
 
@@ -74,10 +76,21 @@ func (u *uploadLog) age(outage Time) {
 	for i := range u.records {
 		u.records[i].arrived -= min(u.records[i].arrived, outage)
 	}
+	u.waived.arrived -= min(u.waived.arrived, outage)
+}
+
+// waive takes the owner's word that an upload needs no position, unless a later one has one already.
+func (u *uploadLog) waive(now Time, r UploadRecord, clock uint64) {
+	if i, _ := u.find(r.Serial); clock == u.clock && i > 0 && i == len(u.records) {
+		u.waived = storedUpload{UploadRecord{Serial: r.Serial, Broadcast: r.Broadcast, File: r.File}, now - min(now, Time(0).Add(r.Age))}
+	}
 }
 
 // claimUploads is channel.claimUploads, which also makes gaps of the positions that an epoch leaves with no file. Nobody can take those any more.
 func (m *Machine) claimUploads(ch *channel, claim *pb.UploadClaim, clock uint64) *Uploads {
+	if m.version >= version7 && claim.Waived != nil {
+		ch.uploadLog.waive(m.now, uploadRecordOf(claim.Waived), clock)
+	}
 	before := ch.uploadLog.epoch
 	answer := ch.claimUploads(m.now, claim, clock)
 	for i := range ch.pending {
@@ -115,6 +128,10 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 	}
 	for i := range u.records {
 		answer.Records = append(answer.Records, ch.describeUpload(now, &u.records[i]))
+	}
+	if waived := u.waived.UploadRecord; waived.Serial != 0 {
+		waived.Age = now.since(u.waived.arrived)
+		answer.Waived = &waived
 	}
 	return answer
 }
@@ -228,7 +245,7 @@ func (ch *channel) recordUploadPart(seg *segment, arrived Time) {
 	if !found {
 		first := seg.Position == ch.broadcast.Next
 		u.records = slices.Insert(u.records, i, storedUpload{UploadRecord: UploadRecord{Serial: part.Serial, Broadcast: seg.Broadcast, First: first}})
-		u.handedOver = false
+		u.handedOver, u.waived = false, storedUpload{}
 	}
 	r := &u.records[i]
 	if r.File.Hash == 0 {

@@ -12,7 +12,7 @@ import (
 
 // Proto returns the claim's message.
 func (c UploadClaim) Proto() *pb.UploadClaim {
-	claim := &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew}
+	claim := &pb.UploadClaim{Gateway: c.Gateway, Displaces: c.Displaces, Renew: c.Renew, Waived: optionalRecordProto(c.Waived)}
 	if try := c.FirstTry; try != nil {
 		claim.FirstTry = &pb.FirstTry{Serial: try.Serial, Hash: try.Hash, AgeMs: uint32(min(try.Age, deadlines.Gap).Milliseconds())}
 	}
@@ -71,6 +71,36 @@ func uploadRecordOf(m *pb.UploadRecord) UploadRecord {
 	}
 }
 
+func optionalRecordProto(r *UploadRecord) *pb.UploadRecord {
+	if r == nil {
+		return nil
+	}
+	return r.proto()
+}
+
+func optionalRecordOf(m *pb.UploadRecord) *UploadRecord {
+	if m == nil {
+		return nil
+	}
+	return new(uploadRecordOf(m))
+}
+
+func (r storedUpload) storedProto() *pb.UploadRecord {
+	if r == (storedUpload{}) {
+		return nil
+	}
+	m := r.proto()
+	m.Arrived = uint64(r.arrived)
+	return m
+}
+
+func storedUploadOf(m *pb.UploadRecord) storedUpload {
+	if m == nil {
+		return storedUpload{}
+	}
+	return storedUpload{uploadRecordOf(m), Time(m.Arrived)}
+}
+
 func milliseconds(ms uint64) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 func (u *Uploads) proto() *pb.Uploads {
@@ -81,6 +111,7 @@ func (u *Uploads) proto() *pb.Uploads {
 		Owner: u.Owner, Epoch: u.Epoch, HandedOver: u.HandedOver, Broadcast: u.Broadcast.Number, Next: uint64(u.Broadcast.Next),
 		Uploaded: u.Uploaded, OnAir: u.OnAir, Ended: u.Ended, Ordered: u.Ordered,
 		QuietMs: uint64(u.Quiet.Milliseconds()), IdleMs: uint64(u.Idle.Milliseconds()), Records: convert(u.Records, UploadRecord.proto),
+		Waived: optionalRecordProto(u.Waived),
 	}
 }
 
@@ -91,7 +122,7 @@ func uploadsOf(m *pb.Uploads) *Uploads {
 	return &Uploads{
 		Owner: m.Owner, Epoch: m.Epoch, HandedOver: m.HandedOver, Broadcast: Broadcast{m.Broadcast, proof.Position(m.Next)},
 		Uploaded: m.Uploaded, OnAir: m.OnAir, Ended: m.Ended, Ordered: m.Ordered,
-		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: convert(m.Records, uploadRecordOf),
+		Quiet: milliseconds(m.QuietMs), Idle: milliseconds(m.IdleMs), Records: convert(m.Records, uploadRecordOf), Waived: optionalRecordOf(m.Waived),
 	}
 }
 
@@ -102,11 +133,7 @@ func (u *uploadLog) proto() *pb.UploadLog {
 	}
 	return &pb.UploadLog{
 		Owner: u.owner, Clock: u.clock, Epoch: u.epoch, HandedOver: u.handedOver, Heard: uint64(u.heard), Broadcast: u.broadcast, Ordered: u.ordered,
-		Records: convert(u.records, func(r storedUpload) *pb.UploadRecord {
-			m := r.proto()
-			m.Arrived = uint64(r.arrived)
-			return m
-		}),
+		Records: convert(u.records, storedUpload.storedProto), Waived: u.waived.storedProto(),
 	}
 }
 
@@ -114,6 +141,6 @@ func uploadLogOf(m *pb.UploadLog) uploadLog {
 	return uploadLog{
 		owner: m.GetOwner(), clock: m.GetClock(), epoch: m.GetEpoch(), handedOver: m.GetHandedOver(), heard: Time(m.GetHeard()),
 		broadcast: m.GetBroadcast(), ordered: m.GetOrdered(),
-		records: convert(m.GetRecords(), func(m *pb.UploadRecord) storedUpload { return storedUpload{uploadRecordOf(m), Time(m.Arrived)} }),
+		records: convert(m.GetRecords(), storedUploadOf), waived: storedUploadOf(m.GetWaived()),
 	}
 }

@@ -25,11 +25,13 @@ const (
 
 // UploadClaim asks who owns the channel's uploads, and may make the gateway that asks the owner.
 type UploadClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway" json:"gateway,omitempty"`
-	Displaces     string                 `protobuf:"bytes,2,opt,name=displaces" json:"displaces,omitempty"`
-	Renew         bool                   `protobuf:"varint,3,opt,name=renew" json:"renew,omitempty"`
-	FirstTry      *FirstTry              `protobuf:"bytes,4,opt,name=first_try,json=firstTry" json:"first_try,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Gateway   string                 `protobuf:"bytes,1,opt,name=gateway" json:"gateway,omitempty"`
+	Displaces string                 `protobuf:"bytes,2,opt,name=displaces" json:"displaces,omitempty"`
+	Renew     bool                   `protobuf:"varint,3,opt,name=renew" json:"renew,omitempty"`
+	FirstTry  *FirstTry              `protobuf:"bytes,4,opt,name=first_try,json=firstTry" json:"first_try,omitempty"`
+	// From version 7.
+	Waived        *UploadRecord `protobuf:"bytes,5,opt,name=waived" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *UploadClaim) GetRenew() bool {
 func (x *UploadClaim) GetFirstTry() *FirstTry {
 	if x != nil {
 		return x.FirstTry
+	}
+	return nil
+}
+
+func (x *UploadClaim) GetWaived() *UploadRecord {
+	if x != nil {
+		return x.Waived
 	}
 	return nil
 }
@@ -168,6 +177,7 @@ type Uploads struct {
 	QuietMs       uint64                 `protobuf:"varint,10,opt,name=quiet_ms,json=quietMs" json:"quiet_ms,omitempty"`
 	IdleMs        uint64                 `protobuf:"varint,11,opt,name=idle_ms,json=idleMs" json:"idle_ms,omitempty"`
 	Records       []*UploadRecord        `protobuf:"bytes,12,rep,name=records" json:"records,omitempty"`
+	Waived        *UploadRecord          `protobuf:"bytes,13,opt,name=waived" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +292,13 @@ func (x *Uploads) GetIdleMs() uint64 {
 func (x *Uploads) GetRecords() []*UploadRecord {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *Uploads) GetWaived() *UploadRecord {
+	if x != nil {
+		return x.Waived
 	}
 	return nil
 }
@@ -647,6 +664,7 @@ type UploadLog struct {
 	Broadcast     uint64                 `protobuf:"varint,6,opt,name=broadcast" json:"broadcast,omitempty"`
 	Ordered       bool                   `protobuf:"varint,7,opt,name=ordered" json:"ordered,omitempty"`
 	Records       []*UploadRecord        `protobuf:"bytes,8,rep,name=records" json:"records,omitempty"`
+	Waived        *UploadRecord          `protobuf:"bytes,9,opt,name=waived" json:"waived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,20 +755,28 @@ func (x *UploadLog) GetRecords() []*UploadRecord {
 	return nil
 }
 
+func (x *UploadLog) GetWaived() *UploadRecord {
+	if x != nil {
+		return x.Waived
+	}
+	return nil
+}
+
 var File_tombola_playlist_v1_uploads_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\n" +
-	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\"\x97\x01\n" +
+	"!tombola/playlist/v1/uploads.proto\x12\x13tombola.playlist.v1\"\xd2\x01\n" +
 	"\vUploadClaim\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1c\n" +
 	"\tdisplaces\x18\x02 \x01(\tR\tdisplaces\x12\x14\n" +
 	"\x05renew\x18\x03 \x01(\bR\x05renew\x12:\n" +
-	"\tfirst_try\x18\x04 \x01(\v2\x1d.tombola.playlist.v1.FirstTryR\bfirstTry\"M\n" +
+	"\tfirst_try\x18\x04 \x01(\v2\x1d.tombola.playlist.v1.FirstTryR\bfirstTry\x129\n" +
+	"\x06waived\x18\x05 \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waived\"M\n" +
 	"\bFirstTry\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\xdc\x02\n" +
+	"\x06age_ms\x18\x03 \x01(\rR\x05ageMs\"\x97\x03\n" +
 	"\aUploads\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1f\n" +
@@ -765,7 +791,8 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\bquiet_ms\x18\n" +
 	" \x01(\x04R\aquietMs\x12\x17\n" +
 	"\aidle_ms\x18\v \x01(\x04R\x06idleMs\x12;\n" +
-	"\arecords\x18\f \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecords\"\x95\x02\n" +
+	"\arecords\x18\f \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecords\x129\n" +
+	"\x06waived\x18\r \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waived\"\x95\x02\n" +
 	"\n" +
 	"UploadFile\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\aR\x06sender\x12\x12\n" +
@@ -802,7 +829,7 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	" \x01(\bR\apending\x12\x1c\n" +
 	"\tresumable\x18\v \x01(\bR\tresumable\x12\x0e\n" +
 	"\x02at\x18\f \x01(\x04R\x02at\x12\x18\n" +
-	"\aarrived\x18\r \x01(\x04R\aarrived\"\xf9\x01\n" +
+	"\aarrived\x18\r \x01(\x04R\aarrived\"\xb4\x02\n" +
 	"\tUploadLog\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12\x14\n" +
@@ -812,7 +839,8 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\x05heard\x18\x05 \x01(\x04R\x05heard\x12\x1c\n" +
 	"\tbroadcast\x18\x06 \x01(\x04R\tbroadcast\x12\x18\n" +
 	"\aordered\x18\a \x01(\bR\aordered\x12;\n" +
-	"\arecords\x18\b \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecordsBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\arecords\x18\b \x03(\v2!.tombola.playlist.v1.UploadRecordR\arecords\x129\n" +
+	"\x06waived\x18\t \x01(\v2!.tombola.playlist.v1.UploadRecordR\x06waivedBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_tombola_playlist_v1_uploads_proto_rawDescOnce sync.Once
@@ -838,15 +866,18 @@ var file_tombola_playlist_v1_uploads_proto_goTypes = []any{
 }
 var file_tombola_playlist_v1_uploads_proto_depIdxs = []int32{
 	1, // 0: tombola.playlist.v1.UploadClaim.first_try:type_name -> tombola.playlist.v1.FirstTry
-	5, // 1: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
-	3, // 2: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
-	3, // 3: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
-	5, // 4: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: tombola.playlist.v1.UploadClaim.waived:type_name -> tombola.playlist.v1.UploadRecord
+	5, // 2: tombola.playlist.v1.Uploads.records:type_name -> tombola.playlist.v1.UploadRecord
+	5, // 3: tombola.playlist.v1.Uploads.waived:type_name -> tombola.playlist.v1.UploadRecord
+	3, // 4: tombola.playlist.v1.UploadPart.file:type_name -> tombola.playlist.v1.UploadFile
+	3, // 5: tombola.playlist.v1.UploadRecord.file:type_name -> tombola.playlist.v1.UploadFile
+	5, // 6: tombola.playlist.v1.UploadLog.records:type_name -> tombola.playlist.v1.UploadRecord
+	5, // 7: tombola.playlist.v1.UploadLog.waived:type_name -> tombola.playlist.v1.UploadRecord
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_uploads_proto_init() }
