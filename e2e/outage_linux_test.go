@@ -36,13 +36,18 @@ func offers(hello *tls.ClientHelloInfo, protocol string) bool {
 
 // startWithCuttableGateway returns a relay that can silence gateway-1's links to the ledger, of one protocol or of all.
 func startWithCuttableGateway(t *testing.T, protocol string) (*network, *relay) {
+	return startWithCuttableGateways(t, protocol, "gateway-1")
+}
+
+// startWithCuttableGateways is that for each gateway whose name has the prefix.
+func startWithCuttableGateways(t *testing.T, protocol, prefix string) (*network, *relay) {
 	r := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool {
 		return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) && offers(hello, protocol)
 	}}
 	return startNetwork(t, cluster.Spec{Customize: func(node *cluster.Node) {
 		if node.Role == cluster.Ledger {
 			r.front(node)
-		} else if node.Name == "gateway-1" {
+		} else if strings.HasPrefix(node.Name, prefix) {
 			node.Env = []string{"GODEBUG=tlsmlkem=0"}
 		}
 	}}), r

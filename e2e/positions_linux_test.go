@@ -94,24 +94,45 @@ func TestASegmentThatReachedAGatewayThatReachesNobodyIsAGapThoughItsEncoderMoves
 	require.True(t, requirePlaceAfterAMove(t, true), "it is a gap")
 }
 
+// freezeTheLedgerWith starts an encoder at the first gateway, and then freezes most of the ledger together with all gateways but two.
+func freezeTheLedgerWith(t *testing.T, frozenGateways int) (n *network, playlistURL string, dropped func() bool, resume func()) {
+	n = startNetwork(t, cluster.Spec{Gateways: 2 + frozenGateways})
+	c := n.createChannel("site")
+	encoder, playlistURL := encodeClip(t, c.RTMPURL), beside(c.PlaylistURL, "240p.m3u8")
+	eventually(t, "a first segment", func() bool {
+		_, text := httpGet(t, playlistURL)
+		return bytes.Contains(text, []byte("#EXTINF"))
+	})
+	frozen := slices.Concat(n.Gateways[2:], n.Ledgers[:2])
+	for _, node := range frozen {
+		node.Pause()
+	}
+	resume = func() {
+		for _, node := range frozen {
+			node.Resume()
+		}
+	}
+	t.Cleanup(resume)
+	return n, playlistURL, func() bool { return encoder.State() != nil }, resume
+}
+
 // To the two gateways that are left, this is a cut between their site and the one with most of the ledger.
 func TestGatewaysThatAreCutOffTogetherSendTheirEncodersAway(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Gateways: 3})
-	c := n.createChannel("site")
-	encoder := encodeClip(t, c.RTMPURL)
-	eventually(t, "a first segment", func() bool {
-		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
-		return bytes.Contains(text, []byte("#EXTINF"))
-	})
-	for _, node := range []*cluster.Node{n.Gateways[2], n.Ledgers[0], n.Ledgers[1]} {
-		node.Pause()
-		defer node.Resume()
-	}
+	n, _, dropped, _ := freezeTheLedgerWith(t, 2)
 	for _, g := range n.Gateways[:2] {
 		eventually(t, g.Name+" to send encoders away", func() bool { return strings.Contains(g.LogTail(20), "sending encoders to other gateways") })
 	}
-	eventually(t, "the encoder to be dropped", func() bool { return encoder.State() != nil })
+	eventually(t, "the encoder to be dropped", dropped)
+}
+
+func TestOneGatewayThatIsLostWithTheLedgerCostsTheOthersNoEncoderAndNoViewer(t *testing.T) {
+	t.Parallel()
+	_, playlistURL, dropped, resume := freezeTheLedgerWith(t, 1)
+	time.Sleep(8 * time.Second)
+	time.AfterFunc(4*time.Second, resume)
+	require.Regexp(t, "^200", cache{t: t, client: http.DefaultClient}.get(playlistURL), "a plain request waits")
+	require.False(t, dropped())
 }
 
 func TestAnUploadWhoseGatewayDiesLeavesNoGapOnceItIsRetried(t *testing.T) {

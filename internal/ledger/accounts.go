@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -101,9 +103,21 @@ func restricts(r *pb.UpdateChannelRequest) bool {
 	return s != nil && (s.GetPrivate() || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
 }
 
+// awaitDeletion returns once no gateway serves a channel, if it is a deleted one. A caller whose deletion got no answer, and who then
+// hears that the channel is gone, takes it for deleted too.
+func (s *service) awaitDeletion(ctx context.Context, r *pb.ListChannelsRequest) error {
+	withDeleted, _ := s.machine.Channels(callerOf(ctx), &pb.ListChannelsRequest{Account: r.Account, Name: r.Name, Usage: true})
+	if withDeleted == nil {
+		return nil
+	}
+	return cmp.Or(s.bars.await(ctx, r.Name), s.awaitGateways(ctx))
+}
+
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
 	reply, err := current(ctx, s, func() (*pb.ListChannelsResponse, error) { return s.machine.Channels(callerOf(ctx), r) })
-	if err != nil {
+	if _, refused := errors.AsType[*money.Refusal](err); refused && r.Name != "" {
+		return nil, cmp.Or(s.awaitDeletion(ctx, r), err)
+	} else if err != nil {
 		return nil, err
 	}
 	for i, c := range reply.Channels {

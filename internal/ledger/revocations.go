@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"slices"
-	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -29,11 +28,10 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	if err != nil {
 		return nil, err
 	}
-	leasesEnd := time.Now().Add(client.RevocationLease)
 	if err := s.awaitGateways(ctx); err != nil {
 		return nil, err
 	}
-	pace.Sleep(ctx, time.Until(leasesEnd))
+	pace.Sleep(ctx, client.RevocationLease) // Meanwhile a gateway that is cut off from the ledger hears of it from the others.
 	return revoked, ctx.Err()
 }
 

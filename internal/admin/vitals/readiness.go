@@ -8,7 +8,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const readinessPath = "/readiness/1"
+const readinessPath, revokedPath = "/readiness/1", "/revoked/1"
 
 // NoWorkers is what Lacks says of a gateway that lacks nothing else.
 const NoWorkers = "it has no workers"
@@ -31,6 +31,14 @@ type Readiness struct {
 	Ration ration.Report `json:"ration"`
 	// Evicted names the new channels that it has sent away for lack of workers.
 	Evicted []string `json:"evicted"`
+	// Registry is nil if it is stopping, or knows only version 6.
+	Registry *RegistryState `json:"registry,omitempty"`
+}
+
+// RegistryState says how old a gateway's copy of the ledger is, and how many revocations it knows of.
+type RegistryState struct {
+	AgeMs   int64 `json:"age_ms"`
+	Revoked int   `json:"revoked"`
 }
 
 // Reaches reports whether the gateway is in touch with a playlist group.
@@ -51,15 +59,21 @@ func (r *Readiness) Lacks(group int) string {
 	return ""
 }
 
-// WithReadiness adds to next the answer to other gateways.
-func WithReadiness(next http.Handler, readiness func() Readiness) http.Handler {
+// WithReadiness adds to next the answers to other gateways.
+func WithReadiness(next http.Handler, readiness func() Readiness, revoked func() [][2]string) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", next)
 	mux.Handle("GET "+readinessPath, answer(proof.RoleGateway, "only a gateway may read a gateway's readiness", readiness))
+	mux.Handle("GET "+revokedPath, answer(proof.RoleGateway, "only a gateway may read a gateway's revocations", revoked))
 	return mux
 }
 
 // AskReadiness returns the readiness of the gateway with this link address. The client must call as a gateway.
 func (c *Client) AskReadiness(ctx context.Context, address string) (*Readiness, error) {
 	return get[Readiness](ctx, c, address, readinessPath)
+}
+
+// AskRevoked returns the role and name of each holder that a gateway refuses. The client must call as a gateway.
+func (c *Client) AskRevoked(ctx context.Context, address string) (*[][2]string, error) {
+	return get[[][2]string](ctx, c, address, revokedPath)
 }

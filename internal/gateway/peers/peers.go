@@ -74,6 +74,8 @@ type Watch struct {
 	draining  atomic.Bool
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
+	// outlastedRead is when the copy was asked for that another gateway's has outlasted.
+	outlastedRead atomic.Pointer[time.Time]
 	// troubled is when this gateway last saw trouble in the network, as time since startedAt.
 	troubled  atomic.Int64
 	standings atomic.Pointer[standings]
@@ -126,10 +128,7 @@ func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 		if w.Draining() {
 			return // Its encoders are given successors instead.
 		}
-		split := slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
-			heard := w.Store.Heard(peer.GetName())
-			return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
-		})
+		split := w.silentSince(hadLedger, others) >= gatewaysToList
 		now := w.Awake()
 		all.compare(now-last, &own, len(others), split, answers)
 		last = now
@@ -139,6 +138,16 @@ func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 			whileUnfit()
 		}
 	})
+}
+
+// silentSince counts the gateways that were last heard at about that time.
+func (w *Watch) silentSince(when time.Time, others []*v1.Gateway) (count int) {
+	for _, peer := range others {
+		if heard := w.Store.Heard(peer.GetName()); time.Since(heard) > splitSilence && heard.Sub(when).Abs() < splitWithin {
+			count++
+		}
+	}
+	return count
 }
 
 func (w *Watch) others() []*v1.Gateway {
@@ -154,9 +163,12 @@ func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Read
 	var relaying sync.Mutex
 	for i, picked := range rand.Perm(len(others))[:len(answers)] {
 		asks.Go(func() {
-			address := others[picked].GetLinkAddress()
+			address, sent := others[picked].GetLinkAddress(), time.Now()
 			answers[i], _ = client.AskReadiness(ctx, address) // Nobody is sent to a gateway that does not answer.
 			w.notePeer(others[picked], answers[i])
+			if answers[i] != nil {
+				defer w.learnFrom(ctx, client, address, sent, answers[i])
+			}
 			if answers[i] != nil && !own.Money {
 				defer w.passVerdicts(ctx, client, address) // Positions go first, since they have less time.
 			}
@@ -225,7 +237,7 @@ func (w *Watch) Readiness() vitals.Readiness {
 	return vitals.Readiness{
 		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
 		Headroom: w.Headroom(), Channels: w.Channels(), WaitMs: w.statedWait().Milliseconds(),
-		Ration: w.Ration(), Evicted: w.Evicted(),
+		Ration: w.Ration(), Evicted: w.Evicted(), Registry: w.registryState(),
 	}
 }
 

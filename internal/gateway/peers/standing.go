@@ -17,8 +17,10 @@ const (
 	passOnAfter = time.Second
 	// Gateways come back from a shared outage at different times. The time that it lasted is added to the wait, up to this.
 	recoveryGrace = 4 * time.Second
-	// The network is split if a gateway has been silent for splitSilence, since within splitWithin of when the ledger was lost.
+	// The network is split if gatewaysToList have been silent for splitSilence, since within splitWithin of when the ledger was lost.
 	splitSilence, splitWithin = 1700 * time.Millisecond, 3 * time.Second
+	// A gateway that is alone beyond a cut has nobody to keep its copies, so it can do no better than a dead one.
+	gatewaysToList = 2
 )
 
 // A standing is how this gateway compares with the others, for one playlist group.

@@ -27,5 +27,8 @@ func (d *Registry) AwaitRead(ctx context.Context) bool {
 }
 
 func (d *Registry) readSince(t time.Time) bool {
-	return !d.view.Load().freshUntil.Before(t.Add(MaxAge))
+	return !d.ReadAt().Before(t)
 }
+
+// ReadAt returns when the copy was asked for.
+func (d *Registry) ReadAt() time.Time { return d.view.Load().freshUntil.Add(-MaxAge) }

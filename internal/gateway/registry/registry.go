@@ -81,6 +81,8 @@ type Registry struct {
 	hurry    chan struct{}
 	// next is closed once a read that has not begun yet is done.
 	next atomic.Pointer[chan struct{}]
+	// hearsay has the revocations that another gateway knew of.
+	hearsay atomic.Pointer[[]Revocation]
 }
 
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
@@ -289,11 +291,6 @@ func (d *Registry) Worker(key proof.Key) *v1.Worker { return d.view.Load().worke
 // Conviction returns a worker's last, or nil if it has had none since the gateway started.
 func (d *Registry) Conviction(worker proof.Key) *v1.Conviction {
 	return d.view.Load().convictions[worker]
-}
-
-// Revoked reports whether the keys of this role and name are refused.
-func (d *Registry) Revoked(role proof.Role, name string) bool {
-	return d.view.Load().revoked[[2]string{role.String(), name}] != nil
 }
 
 // Gateways returns those that are not absent, by name.

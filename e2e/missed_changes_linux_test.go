@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// listedSegment has the first gateway list a segment of a new channel, and returns a way to ask it for that.
+func (n *network) listedSegment(channel string) (status func() string) {
+	g := n.Gateways[0]
+	b, way := n.broadcaster(channel, g), cache{t: n.t, url: g.URL(), client: http.DefaultClient}
+	require.Equal(n.t, push.Listed, b.push(b.next()).outcome)
+	path := "/hls/" + channel + "/" + n.viewer(channel).await(g, "240p", 1)[0].uri
+	status = func() string { return way.get(path)[:3] }
+	require.Equal(n.t, "200", status())
+	return status
+}
+
+func TestAGatewayThatSleptThroughADeletionServesNothingInTheOutageThatFollows(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2})
+	status := n.listedSegment("news")
+	n.Gateways[0].Pause()
+	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
+	require.NoError(t, err)
+	n.Ledgers[0].Kill()
+	n.Gateways[0].Resume()
+	require.Equal(t, "503", status())
+}
+
+func TestADeletionThatIsTriedAgainHoldsOnceItsCallerHearsThatTheChannelIsGone(t *testing.T) {
+	t.Parallel()
+	n, relay := startWithCuttableGateway(t, "")
+	admin, err := identity.Load(n.AdminKey())
+	require.NoError(t, err)
+	status, staff := n.listedSegment("news"), manage.New(n.Network, admin)
+	defer staff.Close()
+	relay.cut.Store(true)
+	defer relay.cut.Store(false)
+	eventually(t, "a try to say that it is gone", func() bool {
+		impatient, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := staff.DeleteChannel(impatient, "", "news")
+		return err == nil || connect.CodeOf(err) == connect.CodeNotFound
+	})
+	require.Regexp(t, "404|503", status())
+}
+
+func TestAGatewayThatIsCutOffFromTheLedgerHearsOfARevocationFromAnother(t *testing.T) {
+	t.Parallel()
+	n, relay := startWithCuttableGateway(t, transport.CallProtocol)
+	answer, revoke := n.stolenAdmin(n.Gateways[0], "/vitals/1")
+	require.Regexp(t, "^405", answer(), "the key is taken, though not the method")
+	relay.cut.Store(true)
+	defer relay.cut.Store(false)
+	revoke()
+	require.Regexp(t, "^(403|closed)", answer())
+}
+
+// To the gateways this is an outage of the ledger, in which listed segments must still be served.
+func TestGatewaysThatAreCutOffTogetherServeNothingOfADeletedChannel(t *testing.T) {
+	t.Parallel()
+	const symptom = "its last segment is served"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n, relay := startWithCuttableGateways(t, "", "gateway-")
+	status := n.listedSegment("news")
+	relay.cut.Store(true)
+	defer relay.cut.Store(false)
+	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
+	require.NoError(t, err)
+	require.NotEqual(t, "200", status(), symptom)
+}
+
+func TestALedgerNodeThatMissedARevocationAndHasNoLeaderTellsTheKeyNothing(t *testing.T) {
+	t.Parallel()
+	const symptom = "the revoked key was answered"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := startNetwork(t, cluster.Spec{Gateways: 1, Workers: -1})
+	answer, revoke := n.stolenAdmin(n.Ledgers[2], "/tombola.v1.LedgerService/GetNode")
+	n.Ledgers[2].Kill()
+	revoke()
+	n.Ledgers[0].Kill()
+	n.Ledgers[1].Kill()
+	require.NoError(t, n.Ledgers[2].Start())
+	eventually(t, "its port to open", func() bool { return answer() != "closed" })
+	require.NotRegexp(t, "^200", answer(), symptom)
+}
+
+// stolenAdmin issues a key. It returns how a node answers that key on a path, and a way to revoke it.
+func (n *network) stolenAdmin(node *cluster.Node, path string) (answer func() string, revoke func()) {
+	secret, err := identity.Load(n.NetworkKey())
+	require.NoError(n.t, err)
+	secure := identity.Issue(secret.Signer, proof.RoleAdmin, "stolen").ClientTLS(n.Network.Key, proof.RoleNone, "http/1.1")
+	keys := keyring{proof.RoleAdmin: &http.Client{Transport: &http.Transport{TLSClientConfig: secure}, Timeout: testTimeout}}
+	n.t.Cleanup(keys[proof.RoleAdmin].CloseIdleConnections)
+	return func() string { return keys.answers(node, []string{path})[path+" by admin at "+node.Name] }, func() {
+		_, err := n.Admin.Revoke(bounded(n.t), &tombolav1.Holder{Role: proof.RoleAdmin.String(), Name: "stolen"})
+		require.NoError(n.t, err)
+	}
+}

@@ -1,0 +1,46 @@
+package registry
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Revocation names the holder of some keys, by role and then name.
+type Revocation = [2]string
+
+// Revoked reports whether the keys of this role and name are refused.
+func (d *Registry) Revoked(role proof.Role, name string) bool {
+	holder, v := Revocation{role.String(), name}, d.view.Load()
+	return v.revoked[holder] != nil || slices.Contains(d.heard(v), holder)
+}
+
+func (d *Registry) heard(v *view) []Revocation {
+	if h := d.hearsay.Load(); h != nil && len(*h) > len(v.revoked) {
+		return *h
+	}
+	return nil
+}
+
+// Revocations returns all that the gateway has read or heard of.
+func (d *Registry) Revocations() []Revocation {
+	v := d.view.Load()
+	if heard := d.heard(v); heard != nil {
+		return heard
+	}
+	return slices.Collect(maps.Keys(v.revoked))
+}
+
+// HearOf takes the Revocations of another gateway. They are for good, so the longer of two lists has all of the other.
+func (d *Registry) HearOf(revoked []Revocation) {
+	if len(revoked) > d.RevokedCount() {
+		d.hearsay.Store(&revoked)
+	}
+}
+
+// RevokedCount returns how many holders are refused.
+func (d *Registry) RevokedCount() int {
+	v := d.view.Load()
+	return max(len(v.revoked), len(d.heard(v)))
+}
