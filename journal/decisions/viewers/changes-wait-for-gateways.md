@@ -27,10 +27,10 @@ For a viewer with no token, a gateway goes by:
 
 1. a fresh copy;
 2. else the playlist, which knows of a turn to private and of a deletion;
-3. else its old copy, but only if for 2 s no gateway that it hears has reached the money group, and it has not seen the name deleted;
+3. else its old copy, but only if for 2 s no gateway that it hears has reached the money group, [none has a much later copy](../../bugs/viewers/gateway-that-slept-through-a-deletion.md), and it has not seen the name deleted;
 4. else nothing: 503.
 
-The third keeps listed segments playing through an outage of the whole ledger, as P9 asks. It can give an old answer, if the change returned while this gateway was paused, or cut off together with all that it still hears, and none of them has reached the ledger since. No gateway can tell that from a plain outage.
+The third keeps listed segments playing through an outage of the whole ledger, as P9 asks. It can give an old answer, if the change returned while this gateway was paused or cut off together with all that it still hears, and none of them has reached the ledger since. No gateway can tell that from a plain outage.
 The first try also refused when some gateways fell silent together with the ledger, as encoders are sent away then. `TestEveryGatewayServesAListedSegmentWhileTheLedgerIsFrozen` failed, rightly: one gateway's death during an outage looks just the same.
 
 Five runs of each test showed two more faults. A stale copy that said private gave 403 for a channel that had since been deleted, so it now asks the money group, or answers 503.

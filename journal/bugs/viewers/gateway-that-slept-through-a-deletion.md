@@ -1,0 +1,12 @@
+# A gateway that slept through a deletion serves the channel in the next outage
+
+**Found by** a reading of [the rule for outages](../../decisions/viewers/changes-wait-for-gateways.md), and then shown on real processes. A gateway is paused, a deletion returns without it, the ledger dies, and the gateway wakes. It served the channel's last segments, though the gateway beside it knew better.
+
+**Cause.** It took any outage that its peers had too for a shared one, and never asked whether they had lost the ledger when it did.
+
+**Fix.** A gateway's readiness has the age of its copy. One whose copy is over 2.5 s older than another's no longer goes by it (`peers/missed.go`).
+The first thought was to call that gateway cut off. But at an outage's end some gateway always reads first, and the rest would have answered 503 for a moment, which ends ffmpeg. It now waits, for up to 5 s, as when it cannot tell yet.
+
+**Test.** `TestAGatewayThatSleptThroughADeletionServesNothingInTheOutageThatFollows` got 200 before the fix.
+
+**Cost.** Such a gateway serves no public segment until the ledger is back. The others do.
