@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -51,9 +52,10 @@ func (s *Server) ShedOldest(channel string) bool {
 
 // An endedFlight is as much of one as is needed to give it up. It does not keep the bytes.
 type endedFlight struct {
-	at     time.Time
-	giveUp func(cause error)
-	done   <-chan struct{}
+	at       time.Time
+	position proof.Position
+	giveUp   func(cause error)
+	done     <-chan struct{}
 }
 
 func (f endedFlight) landed() bool { return closed(f.done) }
@@ -61,7 +63,19 @@ func (f endedFlight) landed() bool { return closed(f.done) }
 func (b *Broadcast) noteEnded(f *Flight) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.endedFlights = append(slices.DeleteFunc(b.endedFlights, endedFlight.landed), endedFlight{time.Now(), f.timeOut, f.Done})
+	b.endedFlights = append(slices.DeleteFunc(b.endedFlights, endedFlight.landed), endedFlight{time.Now(), f.header.Position, f.timeOut, f.Done})
+}
+
+// endedBefore returns the position after the newest ended segment that is still in flight, or 0.
+func (b *Broadcast) endedBefore() (end proof.Position) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, f := range b.endedFlights {
+		if !f.landed() {
+			end = f.position + 1
+		}
+	}
+	return end
 }
 
 func (b *Broadcast) oldestHeldUp() *endedFlight {

@@ -55,7 +55,7 @@ func (b *Broadcast) refuse(number uint64, cause error) {
 			b.stop(ErrEndedByOrder)
 		case standby.Stays(standby.Encoder{Backup: b.reported.request.Backup}, number, status):
 			if b.standby.displaced.Swap(number) != number {
-				b.endSegmentIfWaiting()
+				b.ifWaiting(b.endSegment)
 			}
 		case b.Number() == number:
 			b.stop(cause)

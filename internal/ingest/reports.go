@@ -198,6 +198,7 @@ func (e *reported) report() *pb.EncoderReport {
 	return &pb.EncoderReport{
 		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.lastBroadcast, SilentMs: uint32(e.flow.Silent.Milliseconds()),
 		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent,
+		EndedBefore: uint64(e.broadcast.endedBefore()), BurstMs: uint32(e.flow.Burst.Milliseconds()),
 	}
 }
 
@@ -212,7 +213,11 @@ func (e *reported) observe(status *pb.AirStatus) {
 	case e.watch.Surplus(now, e.id, status):
 		b.stop(errTooManyStandbys)
 	default:
-		b.standby.cue.Store(&datedCue{e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Flow: e.flow}, status), now})
+		cue := e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Flow: e.flow}, status)
+		// Any other standby waits for a frame, which shows that it is alive. By this one's next, its spares would be too old.
+		if b.standby.cue.Store(&datedCue{cue, now}); cue != nil && e.flow.BetweenBursts() {
+			go b.ifWaiting(func() { b.Feed(b.changeRole) })
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // The last secondLook of it is timed anew, so that input which came while this process was paused is read first.
 const stallAfter, secondLook = 2500 * time.Millisecond, 100 * time.Millisecond
 
-// A stallWatch lends the cutter to a timer while the goroutine that feeds it waits for input.
+// A stallWatch lends the cutter to a timer, or to a standby's cue, while the goroutine that feeds it waits for input.
 type stallWatch struct {
 	mu sync.Mutex
 	// since is when that wait began, or zero.
@@ -42,12 +42,13 @@ func (b *Broadcast) Await(wait func()) {
 	defer b.activity.reading.Store(false)
 	defer func() { w.waited = b.server.awakeSince(began) }()
 	// A stream that is ahead of real time has most of a segment in the cutter, though none has begun.
-	if !b.InSegment() && (b.realTime || !b.onAir) {
+	mayStall := b.InSegment() || b.onAir && !b.realTime
+	if !mayStall && !b.standby.active.Load() {
 		wait()
 		return
 	}
 	w.mu.Lock()
-	if w.since, w.suspected = began.At, false; w.timer == nil {
+	if w.since, w.suspected = began.At, false; mayStall && w.timer == nil {
 		w.timer = time.AfterFunc(stallAfter-secondLook, b.checkStall)
 	}
 	w.mu.Unlock()
@@ -76,12 +77,12 @@ func (b *Broadcast) checkStall() {
 	w.timer = nil
 }
 
-// endSegmentIfWaiting does not wait for stallAfter. Any goroutine may call it.
-func (b *Broadcast) endSegmentIfWaiting() {
+// ifWaiting acts for the goroutine that feeds the broadcast, if that has lent it. Any goroutine may call it.
+func (b *Broadcast) ifWaiting(act func()) {
 	b.stall.mu.Lock()
 	defer b.stall.mu.Unlock()
 	if !b.stall.since.IsZero() {
-		b.endSegment()
+		act()
 	}
 }
 

@@ -166,14 +166,12 @@ func (b *Broadcast) changeRole() error {
 
 // sparesFor returns the segments to go on air with, or none if the next must be waited for.
 func (s *standbyState) sparesFor(cue *datedCue) []datedChunk {
-	if cue.Reason == playlist.Failback && s.sinceKeyframe > 0 && s.sinceKeyframe < keyframeSegments {
-		return nil
-	}
-	since := cue.at.Add(-cue.Missed - standby.ReportEvery)
+	since := cue.at.Add(-cue.Missed)
 	first := slices.IndexFunc(s.spares, func(spare datedChunk) bool {
 		return spare.ingested.After(since) && time.Since(spare.ingested) < spareLife
 	})
-	if first < 0 {
+	needsKeyframe := cue.Reason == playlist.Failback && s.sinceKeyframe < keyframeSegments
+	if first < 0 || needsKeyframe && s.spares[first].Header.LeadIn != 0 {
 		return nil
 	}
 	return s.spares[first:]

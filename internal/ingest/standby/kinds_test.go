@@ -40,8 +40,10 @@ func withPair(t *testing.T, first, second kind, seed uint64, play func(*story)) 
 	})
 }
 
-func withEveryPair(t *testing.T, play func(*story)) {
-	for _, first := range primaryKinds {
+func withEveryPair(t *testing.T, play func(*story)) { withPairs(t, primaryKinds, play) }
+
+func withPairs(t *testing.T, primaries []kind, play func(*story)) {
+	for _, first := range primaries {
 		for _, second := range backupKinds {
 			for seed := range max(*seeds/5, 1) {
 				withPair(t, first, second, seed, play)
@@ -132,12 +134,48 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 				fail(s.primary)
 				time.Sleep(50 * time.Second)
 				s.requireOnAir(s.backup)
-				// A sender in bursts shows as dead, or as alive, only when some of the video since its last is too old to list.
-				if s.primary.burst == 0 && s.backup.burst == 0 || name == "crashes" && s.primary.protocol != ingest.ProtocolHTTP {
+				// The first two show as dead only when some of the missed video is too old to list. See lostvideo_test.go.
+				switch {
+				case s.primary.protocol == ingest.ProtocolHTTP:
+				case s.primary.burst > 0 && name == "loses its process":
+					require.Less(s.t, s.lostVideo(), time.Second)
+				default:
 					require.Zero(s.t, s.lostVideo())
 				}
 			})
 		})
+	}
+}
+
+func TestAPrimaryReturnsFromEveryBackupWithNoVideoLost(t *testing.T) {
+	withPairs(t, []kind{stream, published, relay(2 * time.Second)}, func(s *story) {
+		s.primary.end(ingest.ErrFinished)
+		time.Sleep(15*time.Second + s.upTo(10*time.Second))
+		s.requireOnAir(s.backup)
+		s.primary = s.connectAs(s.primary.kind, "primary", primary)
+		time.Sleep(standby.SteadyAfter + 25*time.Second)
+		s.requireOnAir(s.primary)
+		require.Zero(s.t, s.lostVideo())
+		require.True(s.t, s.backup.connected())
+	})
+}
+
+func TestASwitchFromASenderWithMoreLatencyLosesNoVideo(t *testing.T) {
+	delayed := stream
+	delayed.label, delayed.latency = "delayed", 600*time.Millisecond
+	for seed := range *seeds {
+		for _, pair := range [][2]kind{{delayed, stream}, {stream, delayed}} {
+			withPair(t, pair[0], pair[1], seed, func(s *story) {
+				lasting(10*time.Second, s.primary.silent.Store)
+				s.primary.end(io.ErrUnexpectedEOF)
+				s.requireOnAir(s.backup)
+				time.Sleep(s.upTo(segmentLength))
+				s.primary = s.connectAs(s.primary.kind, "primary", primary)
+				time.Sleep(standby.SteadyAfter + 10*time.Second)
+				s.requireOnAir(s.primary)
+				require.Zero(s.t, s.lostVideo())
+			})
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A laggingGateway passes reports on, but takes no segment while it lags.
@@ -76,9 +75,6 @@ func TestABackupLetsAPrimaryThatFinishedInAnOutageListItsLastSegment(t *testing.
 
 func TestABackupWaitsForALastSegmentThatIsSlowAfterAnOutage(t *testing.T) {
 	const symptom, lag = "the backup took the position of the primary's last segment", 2 * time.Second
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	require.Equal(t, filmLength, finishInOutage(t, false, lag), "with no backup")
 	require.Equal(t, filmLength, finishInOutage(t, true, lag), symptom)
 }

@@ -33,6 +33,8 @@ type kind struct {
 	// burst, if not 0, is how much video it sends at a time. With rushes, it does not wait in between.
 	burst  time.Duration
 	rushes bool
+	// latency is how long before they are sent its frames were captured.
+	latency time.Duration
 	// segmentBytes also sets how many frames a segment has.
 	segmentBytes int
 	// memory, if not 0, is the budget of its process.
@@ -150,7 +152,7 @@ func (e *encoder) send(ctx context.Context, write func([]byte)) {
 			}
 			if i == 0 {
 				e.mu.Lock()
-				e.captured = append(e.captured, time.Now())
+				e.captured = append(e.captured, time.Now().Add(-e.latency))
 				e.mu.Unlock()
 			}
 			next := (i + 1) * len(data) / perSegment

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -34,6 +35,8 @@ const (
 	ReliefWithin = playlist.OffAir
 	// keyframeWait is how much longer than the last an uploader's next file may be.
 	keyframeWait = 10 * time.Second
+	// longestBurst is the most video that a relay sends at a time. A sender that has had no break for so long sends evenly.
+	longestBurst = 10 * time.Second
 )
 
 // An Encoder is what a process knows of one of its own.
@@ -47,25 +50,55 @@ type Encoder struct {
 type Flow struct {
 	// Silent is how long its process has waited for a frame, and Steady how long ago that was last SilentAfter.
 	Silent, Steady time.Duration
-	// lastBreak is its newest silence that was over a Pause, until sinceBreak shows that frames come evenly again.
-	lastBreak, sinceBreak time.Duration
+	// Burst is its last break, a silence of over a Pause. It is 0 unless breaks keep coming.
+	Burst time.Duration
+	// stall is its newest break, if that is longer than its bursts explain, until sinceBreak shows that it is over.
+	stall, sinceBreak time.Duration
+	// even says that it has gone without a break for longestBurst, and that none has ended since.
+	even bool
 }
 
 // Tick is called every ReportEvery. waiting says that input is being waited for, and paused that the process has not been running.
 func (f *Flow) Tick(gotFrame, waiting, paused bool) {
 	if gotFrame {
-		f.Silent = 0
+		f.endSilence()
 	} else if waiting {
 		f.Silent += ReportEvery
 	}
 	if f.Steady += ReportEvery; paused || f.Silent >= SilentAfter {
 		f.Steady = 0
 	}
-	if f.sinceBreak += ReportEvery; f.Silent > Pause {
-		f.lastBreak, f.sinceBreak = f.Silent, 0
-	} else if f.sinceBreak > 2*Pause {
-		f.lastBreak = 0
+	switch f.sinceBreak += ReportEvery; {
+	case f.Silent > f.Burst+Pause:
+		f.stall, f.sinceBreak = f.Silent, 0
+	case f.Silent > Pause:
+		f.stall, f.sinceBreak = 0, 0
+	case f.sinceBreak > longestBurst:
+		f.Burst, f.even = 0, true
+	case f.sinceBreak > 2*Pause:
+		f.stall = 0
 	}
+}
+
+func (f *Flow) endSilence() {
+	if f.Silent > Pause {
+		if !f.even {
+			f.Burst = min(f.Silent, longestBurst)
+		}
+		f.even = false
+	}
+	f.Silent = 0
+}
+
+// BetweenBursts reports whether the encoder sends in bursts, and its next is not overdue.
+func (f *Flow) BetweenBursts() bool { return f.Burst > 0 && f.Silent <= f.Burst+Pause }
+
+// excusedBreak returns how long a sender in bursts may be silent beside this standby. Its usual breaks make it give way only to one that sends evenly.
+func (f *Flow) excusedBreak(s *pb.AirStatus) time.Duration {
+	if f.even {
+		return 0
+	}
+	return ms(s.BurstMs) * 3 / 2 // A relay that has just missed a segment asks again after half of one.
 }
 
 func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -85,7 +118,8 @@ func lostAfter(s *pb.AirStatus) time.Duration {
 
 // Arrive decides whether an encoder that has just come by a primary URL becomes a standby, and if not why it goes on air.
 func Arrive(s *pb.AirStatus) (_ playlist.Reason, standsBy bool) {
-	if s.Over || s.Moving || ms(s.SilentMs) >= Pause || ms(s.SincePulseMs) >= lostAfter(s) {
+	betweenBursts := s.Backup && ms(s.SilentMs) < ms(s.BurstMs)+Pause
+	if s.Over || s.Moving || ms(s.SilentMs) >= Pause && !betweenBursts || ms(s.SincePulseMs) >= lostAfter(s) {
 		return playlist.Vacant, false
 	}
 	return playlist.Newest, s.Backup || ms(s.SinceTakeoverMs) < HoldFor
@@ -122,6 +156,8 @@ type Watch struct {
 	inTouch, graceUntil time.Time
 	// From firstSurplus to lastSurplus, statuses called it one too many without a Pause.
 	firstSurplus, lastSurplus time.Time
+	// excused is settled early in each silence. Later, the video from its beginning would be too old to list.
+	excused time.Duration
 }
 
 // Surplus takes each status, and reports whether the standby with this id is one too many. It may seem so for a while
@@ -151,29 +187,49 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	}
 	w.answered = now
 
-	// Both may share a source or an uplink, so a break that the standby has had too is no failure of the other.
+	// Both may share a source or an uplink, so a stall that the standby has had too is no failure of the other.
 	patience := lostAfter(s)
 	if s.Frequent {
-		patience = max(patience, e.lastBreak+Pause)
+		patience = max(patience, e.stall+Pause)
 	} else if !s.Reports {
-		patience += e.lastBreak
+		patience += max(e.stall, e.Burst)
 	}
 	lost := now.Sub(w.changed) >= patience && !now.Before(w.graceUntil)
+	if first || ms(s.SilentMs) < SilentAfter {
+		w.excused = e.excusedBreak(s)
+	}
 	// A new standby has had no break yet. If it sends in bursts too, its first is over within a Pause.
-	silent := ms(s.SilentMs) >= max(SilentAfter, e.lastBreak+Pause) && now.Sub(w.inTouch) >= Pause
+	silent := ms(s.SilentMs) >= max(SilentAfter, max(e.stall, w.excused)+Pause) && now.Sub(w.inTouch) >= Pause
 	switch {
-	case s.Over || lost || silent:
+	case s.Over || lost || silent && !s.AwaitsSegment:
 		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
-	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= SteadyAfter:
-		return &Cue{Reason: playlist.Failback, Replaces: s.Broadcast}
+	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= failbackAfter(s):
+		return &Cue{playlist.Failback, s.Broadcast, missed(s)}
 	}
 	return nil
 }
 
-// missed is 0 for a channel that is off air, whose viewers wait for nothing.
+// failbackAfter is how long a primary must have been steady. It waits for the end of a backup's burst, when that has the least unsent.
+func failbackAfter(s *pb.AirStatus) time.Duration {
+	if s.BurstMs > 0 && (s.SilentMs == 0 || ms(s.SilentMs) > Pause) {
+		return SteadyAfter + 2*longestBurst
+	}
+	return SteadyAfter
+}
+
+// behind is how much later than a standby's the same frame may come from the sender on air, as by SRT's latency.
+// Nothing bounds that for a relay, so it is all that can be listed.
+func behind(s *pb.AirStatus) time.Duration {
+	if s.BurstMs > 0 {
+		return deadlines.Gap
+	}
+	return Pause
+}
+
+// missed is only the newest segment for a channel that is off air, whose viewers wait for nothing.
 func missed(s *pb.AirStatus) time.Duration {
 	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.OffAir {
-		return 0
+		return ReportEvery
 	}
-	return ms(max(s.SilentMs, s.SinceSegmentMs))
+	return ms(max(s.SilentMs, s.SinceSegmentMs)) + behind(s)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -57,7 +58,7 @@ func (r *Roster) Take(now time.Time, m *Machine, reports []*pb.EncoderReport) (s
 			continue
 		}
 		status := m.airStatus(report.Channel)
-		if r.addSender(now, status); report.Id == 0 {
+		if r.addSender(now, m, status); report.Id == 0 {
 			status.Encoders, status.Incomplete = r.connected(now, report.Channel), r.incomplete(now, m, report.Channel)
 		} else if r.surplus(now, report) {
 			status.Surplus = report.Id
@@ -139,14 +140,21 @@ func (r *Roster) sweep(now time.Time) {
 }
 
 // addSender adds what the process of the broadcast's sender has reported.
-func (r *Roster) addSender(now time.Time, s *pb.AirStatus) {
+func (r *Roster) addSender(now time.Time, m *Machine, s *pb.AirStatus) {
 	for _, report := range r.channels[s.Channel] {
 		if report.Broadcast == s.Broadcast && s.Broadcast != 0 {
 			s.Pulse, s.SilentMs, s.Moving = s.Pulse+report.Sequence, max(s.SilentMs, report.SilentMs), s.Moving || report.Moving
 			s.Over, s.Frequent = s.Over || report.Gone && !report.Moving, s.Frequent || report.Frequent
 			s.SincePulseMs = min(s.SincePulseMs, uint32(now.Sub(report.at).Milliseconds()))
+			s.BurstMs = max(s.BurstMs, report.BurstMs)
+			s.AwaitsSegment = s.AwaitsSegment || m.channels[s.Channel].lacksSegmentBefore(proof.Position(report.EndedBefore))
 		}
 	}
+}
+
+// lacksSegmentBefore reports whether an earlier position has neither a source nor a decision.
+func (ch *channel) lacksSegmentBefore(end proof.Position) bool {
+	return end > ch.next() || slices.ContainsFunc(ch.pending, func(s slot) bool { return s.entry.Position < end && !s.opened() && !s.decided })
 }
 
 func (r *Roster) connected(now time.Time, channel string) (encoders []*pb.EncoderReport) {

@@ -10,6 +10,6 @@
 
 **Test.** The relays in `TestAStandbyGoesOnFromEverySenderThatFails` and `TestEveryStreamReturnsWithTrueDates`.
 
-**Cost.** A backup with bursts of 10 s waits 11 s for a silent primary, though not for one that has gone. A primary that stutters for under 3 s now returns.
+**Cost.** A backup with bursts of 10 s waited 11 s for a silent primary, which [lost video](switches-of-relays-lose-video.md). A primary that stutters for under 3 s now returns.
 
 **What the fix broke.** A tester found that a relay which had just connected threw off a healthy primary with the same bursts, in 9 of 18 phases. It had no break of its own yet. A standby now judges no silence in its first second. See `TestANewStandbyTakesNoBreakBetweenBurstsForAFailure`.

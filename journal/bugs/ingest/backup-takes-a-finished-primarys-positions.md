@@ -1,11 +1,19 @@
-# A backup takes the last positions of a primary that finished in an outage
+# A backup took the last positions of a primary that finished in an outage
 
-**Found by** a tester. **It is open, though narrower than when it was found.**
+**Found by** a tester. A fix for another bug had caused it.
 
-**How it shows.** A primary finishes while the ledger is down and a backup waits. Its last segment is then neither listed nor a gap. The backup's video covered that second. With no backup the segment is listed, as it was in one run of the last release with a backup.
+**How it showed.** A primary finished while the ledger was down and a backup waited. Its last segments were then neither listed nor gaps: 5 s in the simulation. With no backup they were listed.
 
-**Cause.** `Broadcast.Finish` counts its wait for its segments as the encoder's silence. So the backup goes on air, and fences them. Without that line the marked test passes, but the simulation then loses 0.4 s after a relay's crash.
+**Cause.** `Broadcast.Finish` counts its wait for its segments as the encoder's silence. Its reports got through before its segments did, so the backup went on air, and fenced them. A primary that crashed or fell silent in an outage met the same.
 
-**What is left.** A standby now judges no silence in its first second back in touch, because of [another bug](backup-in-bursts-never-goes-on-air.md). In the simulation that saves segments which get through 0.7 s after their process's reports, but not 2 s after. How often real ones take that long has not been measured.
+**Fix.** A report says up to which position its process is still offering whole segments. The leader says whether it lacks one of those, and until it has them all, silence is no cue.
 
-**Tests.** In `internal/ingest/standby`, `TestABackupWaitsForALastSegmentThatIsSlowAfterAnOutage` is marked as failing. `TestABackupLetsAPrimaryThatFinishedInAnOutageListItsLastSegment` passes, and fails without that first second.
+| Option | Verdict |
+|---|---|
+| Do not count the wait as silence | The test passes, but a relay's crash then loses 0.4 s, and a silent primary is fenced as before |
+| Report no silence while any segment is in flight | Not built. Slow workers would hold up every failover, until the spares were too old |
+| **Wait only for positions that the leader lacks** | Chosen. An opened position is safe from a start |
+
+**Test.** `TestABackupWaitsForALastSegmentThatIsSlowAfterAnOutage`.
+
+**Cost.** One field in a report and one in its answer, neither of them logged. A silent primary whose reports get through, but not its segments, keeps the channel until those are 6 s old.

@@ -22,6 +22,7 @@ If that process dies during the wait, and the standby fails too, silence closes 
 
 A standby acts on its cue only when a frame comes. Acting from a timer would let a relay start between its bursts. It was not built: a backup that had just been killed would then win over a living one,
 and would keep open a playlist whose primary had finished. A frame is the only proof of life.
+That was wrong for a relay, whose spares are too old by its next frame. It now [starts between its bursts](../../bugs/ingest/switches-of-relays-lose-video.md), unless the next is overdue.
 
 ## What is lost at a failover
 
@@ -33,9 +34,9 @@ The simulation now has streams, publishers, pipes, relays and uploaders, and cou
 | A publisher whose process dies | 1.6 s | 0, by [faster reports](../../bugs/ingest/failover-from-a-dead-publisher-loses-video.md) |
 | A relay that crashes between bursts | 0.6 s | 0. The flush of its last frame had counted as a new one |
 | An uploader of 14 s files that finishes | 0.55 s | 0. The missed time now counts from the file's arrival |
-| A relay that falls silent, or whose process dies | 0.8 s | Not tried. Nothing tells the network how far it was behind the backup |
+| A relay that falls silent, or whose process dies | 0.8 s | 0 if it falls silent, and [under 1 s](../../bugs/ingest/switches-of-relays-lose-video.md) if its process dies |
 
-A backup with bursts of 10 s lost up to 8 s after a silent primary.
+A backup with bursts of 10 s lost up to 8 s after a silent primary, and now loses none.
 
 A dead uploader must lose video. Its next file may rightly be 10 s late, since keyframes may be that far apart. By then the backup's segments from that time are past their 6 s.
 A shorter wait would fence living uploaders for good.

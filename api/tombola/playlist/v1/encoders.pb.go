@@ -46,7 +46,11 @@ type EncoderReport struct {
 	// With no id, a gateway's word that the broadcast's sender has just had a segment refused, and so is still there.
 	Refused bool `protobuf:"varint,11,opt,name=refused" json:"refused,omitempty"`
 	// Its publisher has heard of a standby, and so reports it several times a second.
-	Frequent      bool `protobuf:"varint,12,opt,name=frequent" json:"frequent,omitempty"`
+	Frequent bool `protobuf:"varint,12,opt,name=frequent" json:"frequent,omitempty"`
+	// The position after its newest whole segment, or 0 if it waits for no decision on one.
+	EndedBefore uint64 `protobuf:"varint,13,opt,name=ended_before,json=endedBefore" json:"ended_before,omitempty"`
+	// Its last break, if it sends in bursts.
+	BurstMs       uint32 `protobuf:"varint,14,opt,name=burst_ms,json=burstMs" json:"burst_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +169,20 @@ func (x *EncoderReport) GetFrequent() bool {
 	return false
 }
 
+func (x *EncoderReport) GetEndedBefore() uint64 {
+	if x != nil {
+		return x.EndedBefore
+	}
+	return 0
+}
+
+func (x *EncoderReport) GetBurstMs() uint32 {
+	if x != nil {
+		return x.BurstMs
+	}
+	return 0
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -243,7 +261,10 @@ type AirStatus struct {
 	// The length of its last upload.
 	UploadMs uint32 `protobuf:"varint,18,opt,name=upload_ms,json=uploadMs" json:"upload_ms,omitempty"`
 	// From its sender's newest report.
-	Frequent      bool `protobuf:"varint,19,opt,name=frequent" json:"frequent,omitempty"`
+	Frequent bool   `protobuf:"varint,19,opt,name=frequent" json:"frequent,omitempty"`
+	BurstMs  uint32 `protobuf:"varint,20,opt,name=burst_ms,json=burstMs" json:"burst_ms,omitempty"`
+	// Its sender is still trying to open the position of a whole segment, which a new broadcast would take.
+	AwaitsSegment bool `protobuf:"varint,21,opt,name=awaits_segment,json=awaitsSegment" json:"awaits_segment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +432,20 @@ func (x *AirStatus) GetFrequent() bool {
 	return false
 }
 
+func (x *AirStatus) GetBurstMs() uint32 {
+	if x != nil {
+		return x.BurstMs
+	}
+	return 0
+}
+
+func (x *AirStatus) GetAwaitsSegment() bool {
+	if x != nil {
+		return x.AwaitsSegment
+	}
+	return false
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -460,7 +495,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xbe\x02\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xfc\x02\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -474,9 +509,11 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x06moving\x18\n" +
 	" \x01(\bR\x06moving\x12\x18\n" +
 	"\arefused\x18\v \x01(\bR\arefused\x12\x1a\n" +
-	"\bfrequent\x18\f \x01(\bR\bfrequent\"N\n" +
+	"\bfrequent\x18\f \x01(\bR\bfrequent\x12!\n" +
+	"\fended_before\x18\r \x01(\x04R\vendedBefore\x12\x19\n" +
+	"\bburst_ms\x18\x0e \x01(\rR\aburstMs\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xcb\x04\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\x8d\x05\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -499,7 +536,9 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"incomplete\x12\x18\n" +
 	"\asurplus\x18\x11 \x01(\x06R\asurplus\x12\x1b\n" +
 	"\tupload_ms\x18\x12 \x01(\rR\buploadMs\x12\x1a\n" +
-	"\bfrequent\x18\x13 \x01(\bR\bfrequent\"I\n" +
+	"\bfrequent\x18\x13 \x01(\bR\bfrequent\x12\x19\n" +
+	"\bburst_ms\x18\x14 \x01(\rR\aburstMs\x12%\n" +
+	"\x0eawaits_segment\x18\x15 \x01(\bR\rawaitsSegment\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

@@ -1,0 +1,39 @@
+package standby_test
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+const videoWasLost = "the backup had video that was never listed"
+
+// lostAfter returns the video that is lost if a primary fails just before it would have sent again.
+func lostAfter(t *testing.T, k kind, fail func(*encoder)) (lost time.Duration) {
+	simulate(t, func(_ *testing.T, n *network) {
+		first := n.connectAs(k, "primary", primary)
+		time.Sleep(2*k.burst + 200*time.Millisecond)
+		n.connectAs(stream, "backup", backup)
+		time.Sleep(10*k.burst - 210*time.Millisecond)
+		fail(first)
+		time.Sleep(50 * time.Second)
+		lost = (&story{network: n}).lostVideo()
+	})
+	return lost
+}
+
+func TestAFailoverFromADeadUploaderLosesNoVideo(t *testing.T) {
+	if !knownbug.Fails(t, videoWasLost) {
+		require.Zero(t, lostAfter(t, uploader(segmentLength), func(e *encoder) { e.end(io.ErrUnexpectedEOF) }), videoWasLost)
+	}
+}
+
+func TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo(t *testing.T) {
+	if !knownbug.Fails(t, videoWasLost) {
+		require.Zero(t, lostAfter(t, relay(segmentLength), func(e *encoder) { e.cutOff.Store(true) }), videoWasLost)
+	}
+}

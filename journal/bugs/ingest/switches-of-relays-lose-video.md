@@ -1,0 +1,19 @@
+# A switch from or to a sender in bursts lost video
+
+**Found by** the simulation, once it counted frames for every pair of senders, and for the primary's return too.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A backup with bursts of 10 s lost up to 8.2 s after a silent primary | Its usual break was taken for a stall that both shared | Only a break that is longer than its bursts excuses the primary |
+| It lost up to 9.9 s after a lost process | It waited for its next frame, and by then its spares were too old | It goes on air between bursts |
+| A relay that fell silent lost up to 1 s | It was taken to have sent all that its source had | It reports that it sends in bursts, and its successor begins with every spare that can still be listed |
+| A primary's return lost up to 7.3 s | A backup between two bursts seemed to have left the channel vacant | The primary stands by, and returns just after a burst |
+
+A wrong first try: the returning primary counted as even after 10 s, and then took the channel at once, late in the backup's break. That lost 3.7 s. What excuses a silence is now settled in its first 3 s.
+
+**What is left.** A relay's process holds the last segment of each burst until the next burst shows where that ends. If it dies just before then, that video is 2 s old. It shows as dead 1.75 s later, and the backup's segment that begins the missing video may have ended 2 s earlier still.
+At 5.75 s that has no time to be listed. 2 of 80 such stories lost video, 70 ms at most. A shorter wait would replace primaries that are only moving between gateways.
+
+**Tests.** `TestAStandbyGoesOnFromEverySenderThatFails` and `TestAPrimaryReturnsFromEveryBackupWithNoVideoLost`. `TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo` is marked.
+
+**Cost.** A switch from a relay can show 7 s twice. An SRT relay that was killed since its last burst can win the channel, and then loses it to the next standby.
