@@ -9,12 +9,13 @@ import (
 
 type ingestCommand struct {
 	Node
-	TakeOver bool `help:"Take the ports of the running process that has the same key name, if any. That one keeps its encoders."`
+	TakeOver bool   `help:"Take the ports of the running process that has the same key name, if any. That one keeps its encoders."`
+	Instance uint64 `placeholder:"NUMBER" help:"With --take-over, replace only an instance with a lower number, and otherwise stop."`
 }
 
 func (c ingestCommand) Run(ctx context.Context) error {
 	return c.runWithoutOps("ingest", func(f *config.File) error {
-		f.Ingest.Ops, f.Ingest.TakeOver = f.Ops, c.TakeOver
+		f.Ingest.Ops, f.Ingest.TakeOver, f.Ingest.Instance = f.Ops, c.TakeOver, c.Instance
 		return ingestnode.Run(ctx, f.Ingest)
 	})
 }

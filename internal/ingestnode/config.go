@@ -39,6 +39,8 @@ type Config struct {
 	Ops string `yaml:"-"`
 	// TakeOver has it take the ports of a running process with the same name.
 	TakeOver bool `yaml:"-"`
+	// Instance, if not 0, has it take them only from a process with a lower number.
+	Instance uint64 `yaml:"-"`
 }
 
 // Defaults returns the settings of an ingest process on loopback.

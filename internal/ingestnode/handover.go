@@ -19,12 +19,18 @@ import (
 const linkWithin = 10 * time.Second
 
 // claim makes this the process that listens for an ingest node, or prepares to take that over.
-func claim(network proof.Key, name string, takeOver bool) (*handover.Ports, error) {
-	sockets, err := handover.Open("ingest/"+proof.Sum(append(network[:], name...)).String(), takeOver)
+func claim(network proof.Key, name string, config Config) (*handover.Ports, error) {
+	sockets, err := handover.Open("ingest/"+proof.Sum(append(network[:], name...)).String(), config.TakeOver)
 	if errors.Is(err, handover.ErrRunning) {
 		return nil, fmt.Errorf("%s: %w; to replace it and drop no encoder, add --take-over", name, err)
+	} else if err != nil {
+		return nil, err
 	}
-	return sockets, err
+	if err := sockets.SetInstance(config.Instance); err != nil {
+		sockets.Close()
+		return nil, err
+	}
+	return sockets, nil
 }
 
 // takePorts never replaces a process that works with one that cannot.

@@ -52,7 +52,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	debug.SetMemoryLimit(int64(config.MemoryMB) << 20)
 	n, err := open(config)
-	if err != nil {
+	if errors.Is(err, handover.ErrReplaced) {
+		slog.Warn("this instance stops", "cause", err)
+		return nil // After a failure, its unit would start it again.
+	} else if err != nil {
 		return err
 	}
 	defer n.ledger.Close()
@@ -84,7 +87,7 @@ func open(config Config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	sockets, err := claim(network.Key, id.Certificate.Name, config.TakeOver)
+	sockets, err := claim(network.Key, id.Certificate.Name, config)
 	if err != nil {
 		return nil, err
 	}

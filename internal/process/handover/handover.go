@@ -29,10 +29,16 @@ const (
 	answerWithin = 5 * time.Second
 	// nameSocket stands in for an address, for the socket of the name.
 	nameSocket = "name"
+	// A process passes that socket a second time, as instancePrefix and its number. A release that has no numbers just closes it.
+	instancePrefix = "instance "
 )
 
-// ErrRunning says that another process has the name.
-var ErrRunning = errors.New("it is already running on this machine")
+var (
+	// ErrRunning says that another process has the name.
+	ErrRunning = errors.New("it is already running on this machine")
+	// ErrReplaced says that the process which has the name came after this instance.
+	ErrReplaced = errors.New("a later instance has the ports; to replace that one, start an instance with a higher number")
+)
 
 // Ports are a process's listening sockets. Call Listen for each, then Take, and then AwaitSuccessor, from one goroutine at a time.
 type Ports struct {
@@ -72,6 +78,22 @@ func Open(name string, takeOver bool) (*Ports, error) {
 	p.sockets[nameSocket] = p.inherited[nameSocket]
 	delete(p.inherited, nameSocket)
 	return p, nil
+}
+
+// SetInstance gives the process its number, or fails with ErrReplaced unless that is above its predecessor's.
+// With 0, it may replace any, and keeps that one's number. Call it before Take.
+func (p *Ports) SetInstance(number uint64) error {
+	var earlier uint64
+	for address := range p.inherited {
+		_, _ = fmt.Sscanf(address, instancePrefix+"%d", &earlier)
+	}
+	if number != 0 && number <= earlier {
+		return fmt.Errorf("%w than %d", ErrReplaced, earlier)
+	}
+	if name := p.sockets[nameSocket]; name != nil {
+		p.sockets[fmt.Sprint(instancePrefix, max(number, earlier))] = name
+	}
+	return nil
 }
 
 func refusedBy(cause error) error {

@@ -1,7 +1,20 @@
-# An old ingest unit that crashes takes the ports back
+# An old ingest unit that crashed took the ports back
 
-**Found by** a reading of the unit, and then shown by a tester whose script stood in for systemd. The old process is killed while it drains, and is started again. The healthy new one then drains, drops its encoders at `drain_limit`, and exits.
+**Found by** a reading of the unit, and then shown by a tester whose script stood in for systemd.
 
-**Cause.** The unit always has `--take-over`, and a process gives its ports to any caller.
+**How it showed.** The old process was killed while it drained, and was started again. The healthy new one then drained, dropped its encoders at `drain_limit`, and exited.
 
-**It is open.** No fix was tried, and it has no test yet.
+**Cause.** The unit always has `--take-over`, and a process gave its ports to any caller.
+
+**Fix.** The unit passes its number as `--instance`. A process learns its predecessor's with the sockets, and stops unless its own is higher. It exits with 0, or systemd would start it every second.
+One with no number replaces any, and keeps that one's number. The number is the label of one more socket, which an older release just closes.
+
+| Other option | Why not |
+|---|---|
+| No `Restart=` | The newest instance must come back |
+| A file that marks an instance as replaced | The process stores nothing, and the mark would outlast a reboot |
+| Refuse only the instance that was just replaced | Three generations can live at once |
+
+**Test.** `TestAnOldUnitThatIsStartedAgainLeavesThePortsToItsSuccessor` runs the shipped unit's command. It was not run under systemd itself.
+
+**Cost.** Instances must be numbers, and rise. The new unit must be installed.
