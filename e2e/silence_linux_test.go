@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -43,10 +43,10 @@ func TestSegmentsLeaveAGatewayThatAloneHearsNoWorker(t *testing.T) {
 	b.sender = b.via(cutOff, healthy)
 	before := n.attempts(healthy, "first")
 	relays[cutOff.Name].cut.Store(true)
-	require.Equal(t, push.Gap, b.push(b.next()).outcome)
-	require.Equal(t, before, n.attempts(healthy, "first"), "a segment whose results may still come is not bought again")
-	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+	require.Equal(t, push.Listed, b.push(b.next()).outcome, "a segment that unheard workers have is handed back in time")
 	require.Equal(t, len(proof.DefaultLadder()), n.attempts(healthy, "first")-before)
+	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+	require.Equal(t, 2*len(proof.DefaultLadder()), n.attempts(healthy, "first")-before)
 	require.Regexp(t, "no workers; connect to another gateway", uploadClip(bounded(t), cutOff, upload.StreamKey, 0))
 
 	relays[cutOff.Name].cut.Store(false)
@@ -56,9 +56,6 @@ func TestSegmentsLeaveAGatewayThatAloneHearsNoWorker(t *testing.T) {
 func TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere(t *testing.T) {
 	t.Parallel()
 	const symptom = "it is a gap, though another gateway has workers"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	workers := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-work/") }}
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Customize: func(node *cluster.Node) {
 		if node.Name == "gateway-1" {
@@ -69,4 +66,35 @@ func TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere(t *testi
 	require.Equal(t, push.Listed, b.push(b.next()).outcome)
 	workers.cut.Store(true)
 	require.Equal(t, push.Listed, b.push(b.next()).outcome, symptom)
+}
+
+func TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved(t *testing.T) {
+	t.Parallel()
+	workers := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-work/") }}
+	rules := quickRules()
+	rules.BookJobs = 1 // Every book wins.
+	n, engine := withHeldEngine(startNetwork(t, cluster.Spec{Ledgers: 1, Rules: rules, Customize: func(node *cluster.Node) {
+		if node.Name == "gateway-1" {
+			workers.front(node)
+		}
+	}}))
+	n.tombola("fund", "add", "--amount", "1000000", "--id", "first").ok()
+	b := n.broadcaster("moves", n.Gateways...)
+	held, answer := engine.hold(b.channel), make(chan *segment)
+	go func() { answer <- b.push(b.cut(bookFiller())) }()
+	<-held.reached
+	workers.hold.Lock()
+	held.open()
+	outcome := (<-answer).outcome
+	workers.hold.Unlock()
+	require.Equal(t, push.Listed, outcome)
+
+	prizes, chargers := n.prizesOf("moves"), map[string]bool{}
+	for _, book := range prizes[tombolav1.Book_CHARGE_CHARGED] {
+		chargers[string(book.Run)] = true
+	}
+	require.Len(t, chargers, 1, "gateways that charged")
+	account := n.accountNamed("moves")
+	t.Log(account)
+	require.Zero(t, account.Owed)
 }

@@ -1,6 +1,6 @@
 package fleet
 
-// Withdraw abandons a segment if nothing has been bought for it, and reports whether it did.
+// Withdraw abandons a segment that is still without any output, and reports whether it did.
 func (f *Fleet) Withdraw(seg *Segment) (withdrawn bool) {
 	f.ask(func() { withdrawn = f.scheduler.Withdraw(&seg.Segment) })
 	return withdrawn

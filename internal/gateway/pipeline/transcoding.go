@@ -33,7 +33,7 @@ type transcoding struct {
 	room    room
 	funds   *fleet.Funds
 	claim   *playlink.Claim
-	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to give it to.
+	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to make it.
 	reopened, withdrawn bool
 	times               status.Times
 	// left says that its sender has turned to another gateway, and closed that its workers were sent a trailer of this one's own.
@@ -115,9 +115,16 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 				t.bought.Store(false)
 				p.Fleet.Abandon(&t.Segment)
 			} else if !t.in.Pinned && p.Peers.PassingOn() {
-				// Workers that were given it may only be unheard, and would be paid beside another gateway's.
-				t.withdrawn = t.withdrawn || p.Fleet.Withdraw(&t.Segment)
+				p.handBack(t)
 			}
 		}
+	}
+}
+
+// handBack leaves a segment to a gateway that hears workers. This one's may yet hand in their results, which the fund then bears.
+func (p *Pipeline) handBack(t *transcoding) {
+	if !p.Fleet.HearsWorkers() && p.Fleet.Withdraw(&t.Segment) {
+		t.withdrawn = true
+		p.Fleet.Bill(&t.Segment, nil, refunded)
 	}
 }

@@ -1,9 +1,12 @@
 package scheduler
 
-// Withdraw abandons a segment that no worker has been given, and reports whether it did.
+import "slices"
+
+// Withdraw abandons a segment that is still without any output, and reports whether it did.
 func (s *Scheduler) Withdraw(seg *Segment) bool {
-	if len(seg.history) == 0 {
-		s.Abandon(seg)
+	if seg.stage >= done || slices.ContainsFunc(seg.jobs, func(j *job) bool { return j.accepted != nil }) {
+		return false
 	}
-	return len(seg.history) == 0
+	s.Abandon(seg)
+	return true
 }

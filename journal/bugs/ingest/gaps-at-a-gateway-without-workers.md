@@ -1,4 +1,4 @@
-# A gateway that loses its workers makes gaps before its channels move
+# A gateway that lost its workers made gaps before its channels moved
 
 **Found by** a tester.
 
@@ -6,9 +6,12 @@
 
 **Cause.** It handed a segment back only if no worker had been given it, so as not to buy it twice. One that was arriving at the cut waited for its deadline.
 
-**A fix that was taken out.** With [this patch](gaps-at-a-gateway-without-workers.patch), a gateway that hears no worker, while another does, hands back any segment that is unfinished 2.5 s after its end. The tester's script then passed.
-But `TestTheAuditPassesTheTrueBuild/one-way` failed. There the workers hear the gateway and make the segment, so it is bought twice, and the account's refund waits for staff. The audit allows a second purchase only after a fault between a gateway and the ledger, its peers or its sender.
+**Fix.** A gateway that hears no worker, while another does, hands back every segment that has no output yet. Its tickets are void. A worker that hands in its result after all is paid, and the fund repays that unasked.
+A tenant could bring this about only by running every worker, and the fund's limits on refunds still hold.
 
-**It is open.** A gap costs viewers more than that purchase costs the fund, so the patch is probably right. It needs the first purchase to be repaid unasked, and a rule in the audit that is as strict, with a second reader. An upload's segment cannot move, and would still be a gap.
+**A first fix was taken out.** It waited 2.5 s, and left the refund to staff. It also failed the lab's story `one-way`, in which workers hear a gateway that does not hear them, and so make what is then bought again.
+The audit allowed a second purchase only after a fault between a gateway and the ledger, its peers or its sender. It now counts this one as `bought_unheard`, if the lab had cut that gateway from every worker. The other short stories allow none. Two gateways that charge for one position still break a rule.
 
-**Test.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere` is marked.
+**Tests.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`, `TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved`, and the audit's `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`.
+
+**Cost.** The fund may bear a segment or two for each of the gateway's channels. A segment that cannot move is still a gap: an upload's, or one from the gateway's own ports.
