@@ -95,6 +95,6 @@ func TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved(t *testin
 	}
 	require.Len(t, chargers, 1, "gateways that charged")
 	account := n.accountNamed("moves")
-	t.Log(account)
+	require.Positive(t, account.Repaid)
 	require.Zero(t, account.Owed)
 }

@@ -135,6 +135,7 @@ func (s *Server) begin(ctx context.Context, r Request, prepare func(*Broadcast) 
 		server: s, request: r, channel: channel,
 		log:  slog.With("channel", channel, "protocol", r.Protocol, "remote", r.Remote),
 		pace: rate.NewLimiter(maxSpeedMs, maxLeadMs), slots: make(chan struct{}, maxFlights), backlog: backlog{cut: r.Came},
+		stall: stallWatch{mu: make(Lock, 1)},
 	}
 	b.held = s.Memory.Hold(channel)
 	if err := b.held.Resize(broadcastBytes); err != nil {

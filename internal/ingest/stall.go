@@ -1,9 +1,6 @@
 package ingest
 
-import (
-	"sync"
-	"time"
-)
+import "time"
 
 // stallAfter is how long a segment that has begun waits for input. It then ends with what it has, before
 // its gateway would give up on it, and the rest goes in the next. A relay that sends 2 s at a time has not stalled.
@@ -12,7 +9,7 @@ const stallAfter, secondLook = 2500 * time.Millisecond, 100 * time.Millisecond
 
 // A stallWatch lends the cutter to a timer, or to a standby's cue, while the goroutine that feeds it waits for input.
 type stallWatch struct {
-	mu sync.Mutex
+	mu Lock
 	// since is when that wait began, or zero.
 	since time.Time
 	// suspected says that only secondLook is left.
