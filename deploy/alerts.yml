@@ -17,7 +17,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Over 0.1% of segments lack a rendition. The fleet is short of CPU."}
       - alert: TombolaNearCapacity
-        expr: tombola_admission_demand > 0.8 * tombola_admission_capacity
+        expr: max_over_time(tombola_admission_demand[2m]) > 0.8 * min_over_time(tombola_admission_capacity[2m])
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has used 80% of its {{ $labels.resource }}. Add workers for fleet, and gateways for the rest."}
@@ -49,7 +49,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} reaches no gateway that can serve, so its encoders' channels are off air."}
       - alert: TombolaIngestNearlyFull
-        expr: tombola_ingest_budget_used_bytes > 0.3 * tombola_ingest_budget_bytes
+        expr: max_over_time(tombola_ingest_budget_used_bytes[2m]) > 0.3 * tombola_ingest_budget_bytes
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks the memory to hold all of its segments through an outage. Raise ingest.memory_mb, or add an ingest process."}

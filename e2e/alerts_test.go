@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,16 @@ import (
 // requireAlert has Prometheus run the shipped rules on one series, which has a sample every 10 s.
 func requireAlert(t *testing.T, alert, series, values string, at time.Duration, fires bool) {
 	t.Helper()
+	requireAlertOn(t, alert, map[string]string{series: values}, at, fires)
+}
+
+func requireAlertOn(t *testing.T, alert string, valuesBySeries map[string]string, at time.Duration, fires bool) {
+	t.Helper()
 	type object = map[string]any
+	var input []object
+	for series, values := range valuesBySeries {
+		input = append(input, object{"series": series, "values": values})
+	}
 	rules, err := filepath.Abs("../deploy/alerts.yml")
 	require.NoError(t, err)
 	var want []object
@@ -27,8 +37,8 @@ func requireAlert(t *testing.T, alert, series, values string, at time.Duration, 
 		want = []object{{"labels": "{}", "value": 1}}
 	}
 	firing := fmt.Sprintf(`max(ALERTS{alertname=%q, alertstate="firing"})`, alert)
-	test, err := json.Marshal(object{"rule_files": []string{rules}, "evaluation_interval": "5s", "tests": []object{{
-		"interval": "10s", "input_series": []object{{"series": series, "values": values}},
+	test, err := json.Marshal(object{"rule_files": []string{rules}, "evaluation_interval": max(5*time.Second, (at / 1440).Round(time.Second)).String(), "tests": []object{{
+		"interval": "10s", "input_series": input,
 		"promql_expr_test": []object{{"expr": firing, "eval_time": at.String(), "exp_samples": want}},
 	}}})
 	require.NoError(t, err)
@@ -44,6 +54,19 @@ func TestALedgerThatIsAllDownPagesAsOneWithNoLeader(t *testing.T) {
 	requireAlert(t, alert, leading, "1 1 1 1 1", 40*time.Second, false)
 	requireAlert(t, alert, leading, "1 1 0 0 0", 40*time.Second, true)
 	requireAlert(t, alert, leading, "1 1 stale", 40*time.Second, true)
+}
+
+func TestABriefDipDoesNotRestartTheWaitOfAnAlertOnCapacity(t *testing.T) {
+	t.Parallel()
+	dipping := strings.Repeat("90 90 90 90 90 20 ", 20)
+	requireAlertOn(t, "TombolaNearCapacity", map[string]string{"tombola_admission_demand": dipping, "tombola_admission_capacity": "100x120"}, 16*time.Minute, true)
+	requireAlertOn(t, "TombolaIngestNearlyFull", map[string]string{"tombola_ingest_budget_used_bytes": dipping, "tombola_ingest_budget_bytes": "100x120"}, 16*time.Minute, true)
+	requireAlertOn(t, "TombolaNearCapacity", map[string]string{"tombola_admission_demand": "90x30 20x90", "tombola_admission_capacity": "100x120"}, 16*time.Minute, false)
+}
+
+func TestTheAlertThatWaitsADayFires(t *testing.T) {
+	t.Parallel()
+	requireAlert(t, "TombolaRefundsAwaitApproval", "tombola_ledger_fund_unapproved", "100x8700", 24*time.Hour+time.Minute, true)
 }
 
 func TestTheManualScrapesEveryKindOfNodeThatHasAlerts(t *testing.T) {

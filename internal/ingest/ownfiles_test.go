@@ -185,3 +185,32 @@ func TestAClocksNumbersMakeNoGapsWhenNoFileIsMissing(t *testing.T) {
 		})
 	}
 }
+
+func TestALastFileThatItsClosingPlaylistMadeAGapIsNotListedAfterThat(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.send(0, 2)
+		u.okAs("index.m3u8", []byte("#EXTM3U\n4.ts\n#EXT-X-ENDLIST\n"))
+		u.refused(3, http.StatusGone)
+		time.Sleep(30 * time.Second)
+		u.beside(member{u.group, 2}).refused(4, http.StatusGone)
+		assert.Equal(u.t, []proof.Position{0, 1, 2}, u.positions())
+		u.ok(5, piece(5, 2000)) // It was never named, and begins another broadcast.
+	})
+}
+
+func TestAClockMakesNoGapsThoughMostOfItsStepsAreOneSecond(t *testing.T) {
+	const files, lost = 30, 21
+	for _, lengthMs := range []int{1100, 1200, 1400, 1700} {
+		withUploads(t, func(u *uploads) {
+			var requests sync.WaitGroup
+			for i := range files {
+				if i != lost {
+					requests.Go(func() { u.okAs(fmt.Sprintf("@1/%d.ts", 1_900_000_000+i*lengthMs/1000), piece(0, lengthMs)) })
+				}
+				time.Sleep(time.Duration(lengthMs) * time.Millisecond)
+			}
+			requests.Wait()
+			assert.Equal(u.t, positionsBut(files, lost), u.positions(), "files of %d ms", lengthMs)
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -54,5 +55,24 @@ func TestASegmentMovesOnFromAReusedPositionThatHasBecomeAGap(t *testing.T) {
 		require.Equal(t, reused+1, moved.Position)
 		require.True(t, moved.Discontinuity)
 		require.Len(t, p.listed(), 8, "all but the four that ended at 8, 10, 12 and 14 s")
+	})
+}
+
+func TestASegmentMovesOnThoughItLearnsOfTheGapLongAfterItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reused proof.Position = 2
+		began := time.Now()
+		p := &pipeline{header: func(s ingest.Segment) error {
+			if s.Header.Position != reused {
+				s.Opened()
+				return nil
+			} else if time.Since(began) < 9900*time.Millisecond {
+				return ingest.ErrNoFunds
+			}
+			time.Sleep(1500 * time.Millisecond)
+			return playlist.ErrConflict
+		}}
+		require.ErrorIs(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, captured(piece(0, 16_000), nil)), ingest.ErrNoFunds)
+		require.Len(t, p.listed(), 6, "all but the two that ended at 6 and 8 s")
 	})
 }

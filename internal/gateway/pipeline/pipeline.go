@@ -43,6 +43,8 @@ type Pipeline struct {
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
+	// waiting counts the segments that wait for their turn.
+	waiting atomic.Int64
 	// openTasks counts the bills that wait for their positions to show, and the withdrawals that the ledger has yet to take.
 	openTasks atomic.Int64
 }

@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
-	"github.com/tombola-live/tombola/internal/gateway/notes"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -170,39 +168,6 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 		}
 	}
 	return passing(err)
-}
-
-// awaitTurn says why this gateway should not begin a segment, or waits until it should.
-func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.Snapshot, error) {
-	if !in.Pinned {
-		if err := p.Peers.ReferIfLagging(&in.Header, in.Stream.Snapshot().Trailer != nil); err != nil {
-			return segment.Snapshot{}, err
-		}
-	}
-	for noted := false; ; {
-		first := in.Stream.Snapshot()
-		end := notes.ExpectedEnd(in, first)
-		switch {
-		case first.Err != nil:
-			return first, first.Err
-		case in.Pinned, in.Local && p.Peers.Draining(): // These may have nowhere else to go.
-		case p.Peers.Draining():
-			return first, p.Peers.Refer(in.Header.Channel, errDraining)
-		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
-			return first, errNoWorkers
-		}
-		wait, err := p.Peers.Turn(in.Header.Channel, end)
-		if wait <= 0 {
-			return first, err
-		}
-		if !noted && !p.Playlists.Down(in.Header.Channel) {
-			p.Note(ctx, in) // Its gap must not wait for the money group, or for other gateways.
-			noted = true
-		}
-		if !pace.Sleep(ctx, wait) {
-			return first, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))
-		}
-	}
 }
 
 // takePosition opens the position of a whole source, and leases that of one that is arriving.

@@ -427,6 +427,9 @@ func (h *history) refuseSkipped(f *file) error {
 			return ingest.Gap("the upload came in time, but a gateway was paused, cut off or short of CPU, and a later one went ahead of it; go on with the next")
 		}
 	}
+	if f.readLate && h.endedWithout(&f.described) {
+		return ingest.Gap("a gateway that was paused, cut off or short of CPU held the upload, and its closing playlist went ahead of it")
+	}
 	return errTooLate(f, "did not come in its turn")
 }
 

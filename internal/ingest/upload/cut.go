@@ -26,9 +26,12 @@ func (c *channel) start(f *file) (reply, error) {
 	}
 	c.awaitPositions()
 	err := c.attach(func() (*ingest.Broadcast, error) { return c.server.Begin(context.Background(), request) })
-	if errors.Is(err, playlist.ErrNotOwner) {
+	switch {
+	case errors.Is(err, playlist.ErrNotOwner):
 		return reply{}, errMoved
-	} else if err != nil {
+	case errors.Is(err, playlist.ErrStale):
+		return reply{}, ingest.Reword(err, "the upload lay unread in a paused gateway for too long to begin a broadcast; send it again, or go on with the next")
+	case err != nil:
 		return reply{}, err
 	}
 	c.history.begin(c.broadcast.Number(), time.Now())

@@ -18,6 +18,8 @@ type history struct {
 	entries []*entry // by serial
 	// waived is the last file that an earlier epoch took after those, and refused with no position. It is nil once the cursor has moved.
 	waived *entry
+	// unsent counts the files after those that a closing playlist named. They are gaps.
+	unsent uint64
 	// broadcast is the channel's newest. If an upload began it, the cursor is its last entry.
 	broadcast uint64
 	onAir     bool
@@ -139,7 +141,7 @@ func (h *history) begin(broadcast uint64, now time.Time) {
 	for _, o := range h.outsiders {
 		o.replaced = true
 	}
-	h.broadcast, h.onAir = broadcast, true
+	h.broadcast, h.onAir, h.unsent = broadcast, true, 0
 }
 
 // oust returns the outsider that a file is from, which it adds if need be.
@@ -219,6 +221,10 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 	}
 	if h.waived = nil; uploads.Waived != nil && uploads.Waived.Broadcast == h.broadcast {
 		h.waived = &entry{UploadRecord: *uploads.Waived, arrived: now.Add(-uploads.Waived.Age), inherited: true}
+	}
+	h.unsent = 0
+	if run := h.run(); uploads.Ended && len(run) > 0 && run[len(run)-1].Next > 0 {
+		h.unsent = uint64(uploads.Broadcast.Next - min(uploads.Broadcast.Next, run[len(run)-1].Next))
 	}
 	for _, e := range old {
 		e.dropRenditions()

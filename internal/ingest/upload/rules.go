@@ -59,7 +59,7 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 		return repeat, earlier
 	case outsider != nil && h.keepsOut(outsider, arrived, now) && !h.mayBeOwn(f, outsider, arrived):
 		return ousted, nil
-	case earlier == nil && h.hasSkipped(f, arrived, now):
+	case earlier == nil && (h.hasSkipped(f, arrived, now) || h.endedWithout(f)):
 		return skipped, nil
 	case cursor != nil && h.mayFollowLater(f, arrived):
 		return later, nil
@@ -188,6 +188,15 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 	// An encoder that restarts counts from 0 or 1. But it does not do so a moment after its only file, and its old numbers do not go on.
 	justOvertaken := len(run) == 1 && arrived.Sub(run[0].arrived) < dueSlack
 	return h.mayBeLateFirst(f, arrived) && (justOvertaken || h.moved.After(arrived))
+}
+
+// endedWithout reports whether a file is one of those that its closing playlist has made gaps of.
+func (h *history) endedWithout(f *playlist.UploadFile) bool {
+	if h.unsent == 0 {
+		return false
+	}
+	last := &h.entries[len(h.entries)-1].File
+	return f.Number > last.Number && f.Number-last.Number <= h.unsent && comesAfter(last, f)
 }
 
 // precedesRun reports whether a file looks like one that the sender on air made before the oldest that is remembered.

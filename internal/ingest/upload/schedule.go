@@ -38,6 +38,16 @@ func fitsACount(before *entry, f *playlist.UploadFile, arrived time.Time) bool {
 	return late >= -tolerance(f) && (late <= tolerance(f) || beginsACount)
 }
 
+// mayBeAClock reports whether the numbers, up to a later file's, have kept up with the seconds of their media.
+func (h *history) mayBeAClock(f *playlist.UploadFile) bool {
+	run := h.run()
+	cursor, media := &run[len(run)-1].File, time.Duration(0)
+	for _, e := range run[:len(run)-1] {
+		media += length(&e.File)
+	}
+	return namedSeconds(&run[0].File, cursor) > media-time.Second && namedSeconds(cursor, f) < length(cursor)+time.Second+near
+}
+
 // missing returns how many files lie between the cursor and a later one, and need a gap.
 func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 	count := h.missingAfter(h.cursor(), f, arrived)
@@ -56,7 +66,8 @@ func (h *history) missingAfter(before *entry, f *playlist.UploadFile, arrived ti
 	}
 	byTime, number := uint64(max(hole+each/2, 0)/each), numberAfter(last, f)
 	count := min(number-last.Number-1, byTime)
-	counted := h.countsFiles() || h.votesForCounting() == 0 && fitsACount(before, f, arrived)
+	fits := fitsACount(before, f, arrived)
+	counted := fits && h.votesForCounting() >= 0 || h.countsFiles() && (!resets || !h.mayBeAClock(f))
 	switch {
 	case !resets && hole <= tolerance(last):
 		return 0

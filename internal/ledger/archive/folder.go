@@ -37,6 +37,17 @@ func (f *folder) open() error {
 	return errors.Join(err, f.sync(f.FS.PathDir(f.Dir)))
 }
 
+// lastBackedUp returns the date of the node's newest backup. It is now if there is none, or if the clock has gone back.
+func (f *folder) lastBackedUp() time.Time {
+	names, files, _ := f.list() // open reports a folder that cannot be listed.
+	for _, name := range slices.Backward(names) {
+		if file := files[name]; file.kind == backupKind && !file.draft && file.date.Before(time.Now()) {
+			return file.date
+		}
+	}
+	return time.Now()
+}
+
 // list returns the node's own files, oldest first.
 func (f *folder) list() ([]string, map[string]fileName, error) {
 	names, err := f.FS.List(f.Dir)

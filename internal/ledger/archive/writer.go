@@ -96,9 +96,10 @@ type chain struct {
 func Open(cfg Config) (*Writer, error) {
 	w := &Writer{
 		entriesDue: make(chan struct{}, 1), backupDue: make(chan struct{}, 1),
-		news: &moneyv1.Batch{}, chain: &chain{}, changed: make(chan struct{}), backedUp: time.Now(), backupEvery: backupEvery - rand.N(backupSpread),
+		news: &moneyv1.Batch{}, chain: &chain{}, changed: make(chan struct{}), backupEvery: backupEvery - rand.N(backupSpread),
 	}
 	w.Config = cfg
+	w.backedUp = w.lastBackedUp()
 	return w, w.open()
 }
 

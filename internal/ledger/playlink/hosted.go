@@ -76,6 +76,9 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, channel := range outcome.Changed {
 		g.push(channel)
 	}
+	if outcome.ShowedGap {
+		g.noteGap()
+	}
 	for _, told := range outcome.Told {
 		g.server.Told(told)
 	}

@@ -1,10 +1,6 @@
 package playlink
 
 import (
-	"math"
-	"sync/atomic"
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -54,18 +50,5 @@ var (
 	})
 	watchedChannels = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_playlist_watched_channels", Help: "Playlists of which this gateway keeps a current copy.",
-	})
-)
-
-// An outage's gaps come before a restarted node is first scraped, so a counter would show no rise.
-var (
-	lastGap atomic.Pointer[time.Time]
-	_       = promauto.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "tombola_playlist_gap_age_seconds", Help: "Time since a playlist got a gap while this node led its group, or infinity.",
-	}, func() float64 {
-		if at := lastGap.Load(); at != nil {
-			return time.Since(*at).Seconds()
-		}
-		return math.Inf(1)
 	})
 )

@@ -205,9 +205,6 @@ func (p *proposer) propose(r *round, term uint64, commands []*pb.Command, caller
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		commandsApplied.Add(float64(len(callers)))
-		if outcome.ShowedGap {
-			lastGap.Store(new(time.Now()))
-		}
 		p.answer(commands, callers, outcome.Results)
 		tellAll(readIndexes, kindCurrent)
 	})

@@ -38,3 +38,6 @@ func (s *window) date(e *Entry, version uint32) uint64 {
 	}
 	return runOn
 }
+
+// Date returns that of the last batch, in Unix ms.
+func (m *Machine) Date() uint64 { return m.date }

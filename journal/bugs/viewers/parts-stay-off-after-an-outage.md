@@ -28,8 +28,18 @@ Each has a test in `scheduler/hold_test.go` that fails without it.
 
 So in the first record the paused workers probably mattered more than the ledger did.
 
-**What stays.** The backlog's pace, which keeps a recovering fleet from being swamped.
-
 **A third cure.** A fall back for workers that really were late lasted a minute, however brief their trouble. To end it once checks are on time cannot work: whole segments have no parts to time.
 So the first now lasts 10 s, and is the probe. One more late check then brings the whole minute. `TestPartsReturnSoonAfterAPassingTroubleAndNotDuringALastingOne` shows that. It was not measured on real processes, and does nothing for the 16 to 18 s of the outage and its backlog.
 It costs a channel with lasting trouble one more change between parts and whole segments.
+
+**The backlog's ten seconds.** A segment's turn follows from its end, so those that began after the outage waited too, and were whole by their turn.
+One that is still arriving on a low-latency channel now goes at once, if the gateway has room for as many more channels as there are segments waiting. On a full gateway it keeps its turn, since passing would make gaps of others.
+
+| One run each: 24 channels, the ledger killed for 7 s twice | Seconds with no part, least to most of 20 | Gaps |
+|---|---|---|
+| Before | 18.0 to 19.8 | 50 |
+| After | 10.0 to 13.0 | 46 |
+
+What is left is the outage, the ledger's start, and the channel's own earlier segments, behind which no part can show.
+A faster pace for all lost, because the ledger's room is not known to a gateway. `TestPartsDoNotWaitForAnOutagesBacklogWhileThereIsRoom` fails without the cure.
+It costs a gateway with room a higher peak after an outage: up to 2.6 times its usual work, from 1.6.
