@@ -43,3 +43,17 @@ func TestACustomersListOfAccountsEnds(t *testing.T) {
 	require.Len(t, customer.call(200, "GET /v1/accounts?after=a")["accounts"], 1)
 	require.Empty(t, customer.call(200, "GET /v1/accounts?after=demo")["accounts"])
 }
+
+func TestTheAPIRefusesAFieldThatIsGivenTwice(t *testing.T) {
+	t.Parallel()
+	staff := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1}).serveAPI()
+	const token, channel = `POST /v1/tokens {"name": "site", "scopes": ["read"], `, `POST /v1/channels {"name": "news", "account": "demo", `
+	for field, call := range map[string]string{
+		"Account":         token + `"account": "demo", "Account": ""}`,
+		"Playback_policy": channel + `"playback_policy": "signed", "Playback_policy": "x"}`,
+		"recording":       channel + `"recording": {"mode": "x"}, "recording": {}}`,
+		"MODE":            channel + `"recording": {"mode": "automatic", "MODE": "x"}}`,
+	} {
+		require.Contains(t, staff.call(422, call)["detail"], `"`+field+`" is given twice`)
+	}
+}

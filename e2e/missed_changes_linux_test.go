@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -114,5 +115,21 @@ func (n *network) stolenAdmin(node *cluster.Node, path string) (answer func() st
 	return func() string { return keys.answers(node, []string{path})[path+" by admin at "+node.Name] }, func() {
 		_, err := n.Admin.Revoke(bounded(n.t), &tombolav1.Holder{Role: proof.RoleAdmin.String(), Name: "stolen"})
 		require.NoError(n.t, err)
+	}
+}
+
+func TestARecordingIsServedOnceItsResumptionHasReturned(t *testing.T) {
+	t.Parallel()
+	n := startRecordingNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Recorders: 1})
+	api, b := n.serveAPI(), n.broadcaster("club", n.Gateways[0])
+	api.call(200, `PATCH /v1/channels/club {"recording": {"mode": "automatic"}}`)
+	stop := b.stream()
+	recorded := n.awaitNewestRecording("club", func(r manage.Recording) bool { return r.Segments > r.Gaps })
+	stop()
+	way := cache{t: t, url: n.Gateways[0].URL(), client: http.DefaultClient}
+	for _, subject := range slices.Repeat([]string{"channels", "accounts"}, 3) {
+		api.call(200, "POST /v1/"+subject+"/club/suspend")
+		api.call(200, "POST /v1/"+subject+"/club/resume")
+		require.Regexp(t, "^200", way.get("/vod/"+recorded.ID+"/index.m3u8"), subject)
 	}
 }

@@ -40,10 +40,7 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
 	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
 	if err == nil && r.Suspended != nil {
-		err = s.bars.await(ctx, "")
-	}
-	if err == nil && r.GetSuspended() {
-		err = s.awaitGateways(ctx)
+		err = cmp.Or(s.bars.await(ctx, ""), s.awaitGateways(ctx))
 	}
 	return a, err
 }
@@ -85,7 +82,7 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	if err == nil && (r.Suspended != nil || r.End || r.Delete || c.AccessVersion > 0) {
 		err = s.bars.await(ctx, r.Name)
 	}
-	if err == nil && restricts(r) {
+	if err == nil && changesWhatIsAllowed(r) {
 		err = s.awaitGateways(ctx)
 	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
@@ -94,9 +91,9 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 	return c, err
 }
 
-// restricts reports whether a change can take away something that gateways allow by their copies.
-func restricts(r *pb.UpdateChannelRequest) bool {
-	if r.Delete || r.GetSuspended() || len(r.StreamKeyHash) > 0 {
+// changesWhatIsAllowed reports whether gateways would allow or refuse something wrongly, by copies that lack a change.
+func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
+	if r.Delete || r.Suspended != nil || len(r.StreamKeyHash) > 0 {
 		return true
 	}
 	s := r.Settings

@@ -39,8 +39,8 @@ type call struct {
 type visit struct {
 	token  Token
 	secret string
-	// nullField names one of the body that must not be null, and is.
-	nullField string
+	// badField is what checkFields says of the body.
+	badField error
 	// body is set once it has been read and found valid. No call takes a secret.
 	body any
 }
@@ -74,8 +74,8 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		v := ctx.Value(visitKey{}).(*visit)
-		if v.nullField != "" {
-			return nil, huma.Error422UnprocessableEntity(fmt.Sprintf("%.80q is null; give it a value, or leave it out", v.nullField))
+		if v.badField != nil {
+			return nil, v.badField
 		}
 		if sent, ok := any(in).(interface{ content() any }); ok {
 			v.body = sent.content()
@@ -125,7 +125,7 @@ func (s *Server) require(c call) func(huma.Context, func(huma.Context)) {
 		case !slices.Contains(token.Scopes, c.scope):
 			refuse(http.StatusForbidden, fmt.Sprintf("this call needs the scope %s, which token %q lacks", c.scope, token.Name))
 		default:
-			v := &visit{token: token, secret: secret, nullField: s.nullField(ctx)}
+			v := &visit{token: token, secret: secret, badField: s.checkFields(ctx)}
 			if next(huma.WithValue(ctx, visitKey{}, v)); ctx.Method() != http.MethodGet {
 				v.log(ctx)
 			}
