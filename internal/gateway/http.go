@@ -55,7 +55,7 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil), slots), false)
+	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil), slots/4), false)
 	if ports.https == nil {
 		return func() { _ = plain.Close() }
 	}

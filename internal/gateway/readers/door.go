@@ -1,137 +1,204 @@
 package readers
 
 import (
+	"cmp"
 	"net"
-	"regexp"
+	"slices"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
 	// headBytes holds a request's path as far as its channel, with a usual token.
 	headBytes = 768
-	// lookEvery spaces the looks at the first of those who are held.
+	// lookEvery spaces the looks at lines that cannot move.
 	lookEvery = 10 * time.Millisecond
 )
 
-// Listener accepts only a batch of connections in each round. The rest wait in the kernel, first in, first out, whatever they are for.
-// To keep that queue short, up to most newcomers to crowded channels are held aside before they cost what net/http spends on a connection.
-// They go on when there is room, or once they have proved patient. Only plain HTTP/1 shows its channel so early.
-func (q *Queue) Listener(l net.Listener, most int) net.Listener {
-	d := &door{Listener: l, queue: q, held: make(chan newcomer, most), in: make(chan net.Conn), closed: make(chan struct{})}
-	d.close = sync.OnceFunc(func() { close(d.closed) })
-	go d.sort()
-	go d.release()
+// Listener lets only a batch of connections through to net/http in each round. It takes them from the kernel at once, since that queue is
+// first in, first out, whatever they are for: once it outlasts their patience, all who leave it have given up.
+//
+// They wait in lines that take turns: senders, viewers, each crowded channel's viewers, and those who have not shown what they want.
+// Only plain HTTP/1 shows that so early. Up to held are kept back for a crowd, and about twice as many wait in all. See journal/decisions/overload/newest-first.md.
+func (q *Queue) Listener(l net.Listener, held int) net.Listener {
+	d := &door{Listener: l, queue: q, held: held, most: 2*held + 2, came: make(chan struct{}, 1), went: make(chan struct{}, 1)}
+	go d.fill()
 	return d
 }
 
 type door struct {
 	net.Listener
-	queue *Queue
-	head  [headBytes]byte
-	held  chan newcomer
-	in    chan net.Conn
+	queue      *Queue
+	held, most int
+	came, went chan struct{}
 
-	close  func()
-	closed chan struct{}
+	mu   sync.Mutex
+	head [headBytes]byte
+	// lines is in the order of their turns, and count is how many wait in them all.
+	lines []*line
+	count int
+	// err is the listener's first, which means that it is closed.
+	err error
 }
 
-type newcomer struct {
-	net.Conn
-	channel string
-	since   time.Time
-}
-
-func (d *door) Accept() (net.Conn, error) {
-	select {
-	case conn := <-d.in:
-		return conn, nil
-	case <-d.closed:
-		return nil, net.ErrClosed
+func (d *door) fill() {
+	defer wake(d.came)
+	for {
+		for !d.makeRoom() {
+			awaitOrLookAgain(d.went)
+		}
+		if !d.arrive(d.Listener.Accept()) {
+			return
+		}
+		wake(d.came)
 	}
+}
+
+func (d *door) arrive(conn net.Conn, err error) (open bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.err = cmp.Or(d.err, err); d.err == nil {
+		d.join(newcomer{Conn: conn, since: time.Now()}, purposeOf(peek(conn, d.head[:])))
+	} else if err == nil {
+		_ = conn.Close()
+	}
+	return d.err == nil
+}
+
+func (d *door) join(n newcomer, p purpose) {
+	find := func() int { return slices.IndexFunc(d.lines, func(l *line) bool { return l.purpose == p }) }
+	// A crowd that waits is not held until it fills the door, where some would be closed.
+	mayHold := d.count <= d.held || d.queue.gaveUp.lately()
+	if p.channel != "" && (!mayHold || find() < 0 && !d.queue.hasCrowd(p.channel)) {
+		p.channel = ""
+	}
+	i := find()
+	if i < 0 {
+		i, d.lines = len(d.lines), append(d.lines, &line{purpose: p})
+	}
+	d.lines[i].waiting = append(d.lines[i].waiting, n)
+	d.count++
+	waiting.Inc()
+}
+
+// take removes one from an end of a line. It reports false if that one has since shown what it wants, and has gone to the line for that.
+func (d *door) take(l *line, newest bool) (newcomer, bool) {
+	n := l.pop(newest)
+	d.count--
+	if waiting.Dec(); len(l.waiting) == 0 {
+		d.lines = slices.DeleteFunc(d.lines, func(other *line) bool { return other == l })
+	}
+	if l.role == roleUnknown {
+		if p := purposeOf(peek(n.Conn, d.head[:])); p.role != roleUnknown {
+			d.join(n, p)
+			return n, false
+		}
+	}
+	return n, true
+}
+
+func (d *door) closeOldest(l *line) {
+	if n, ok := d.take(l, false); ok {
+		d.queue.noteGivingUp(n.patient)
+		_ = n.Close()
+	}
+}
+
+// sweep closes those who have given up.
+func (d *door) sweep() {
+	for _, l := range slices.Clone(d.lines) {
+		for len(l.waiting) > 0 && l.oldestGaveUp() {
+			d.closeOldest(l)
+		}
+	}
+}
+
+// makeRoom reports whether one more can wait. The rest of a burst that soon passes can stay in the kernel.
+func (d *door) makeRoom() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.count >= d.most {
+		longest := slices.MaxFunc(d.lines, func(a, b *line) int { return len(a.waiting) - len(b.waiting) })
+		if longest.role == roleSender || longest.waited() < hangsUpAfter && !d.queue.gaveUp.lately() {
+			return false
+		}
+		d.closeOldest(longest)
+	}
+	return true
+}
+
+// Accept gives out those who wait before it fails, since a successor that has taken the port over cannot serve them.
+func (d *door) Accept() (net.Conn, error) {
+	d.queue.accept(connectionCost)
+	for {
+		switch conn, anyWait, err := d.next(); {
+		case conn != nil:
+			wake(d.went)
+			return conn, nil
+		case anyWait:
+			awaitOrLookAgain(d.came)
+		case err != nil:
+			return nil, err
+		default:
+			<-d.came
+		}
+	}
+}
+
+// next takes from the first line that may move, and puts that line last.
+func (d *door) next() (conn net.Conn, anyWait bool, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for {
+		d.sweep()
+		i := slices.IndexFunc(d.lines, d.mayMove)
+		if i < 0 {
+			return nil, d.count > 0, d.err
+		}
+		l := d.lines[i]
+		d.lines = append(slices.Delete(d.lines, i, i+1), l)
+		newest := !d.queue.crowded(l.channel, 0) && l.newestIsNext(d.queue.gaveUp.lately())
+		if n, ok := d.take(l, newest); ok {
+			return n.Conn, true, nil
+		}
+	}
+}
+
+// mayMove keeps viewers here while answers are late, since here they cost least if they leave. A crowd's go on once they have proved patient.
+func (d *door) mayMove(l *line) bool {
+	switch {
+	case l.role != roleViewer:
+		return true
+	case d.queue.crowded(l.channel, 0):
+		return l.waited() >= patient && (!d.queue.gaveUpPastDoor.lately() || d.queue.admitAfter(patientTurn))
+	}
+	return !d.queue.late() || d.queue.admitAfter(answersEach)
 }
 
 func (d *door) Close() error {
-	d.close()
+	d.mu.Lock()
+	for _, l := range d.lines {
+		for _, n := range l.waiting {
+			_ = n.Close()
+		}
+	}
+	waiting.Sub(float64(d.count))
+	d.lines, d.count, d.err = nil, 0, net.ErrClosed
+	d.mu.Unlock()
+	wake(d.came)
 	return d.Listener.Close()
 }
 
-// sort ends at the listener's first error, which means that it is closed.
-func (d *door) sort() {
-	defer close(d.held)
-	defer d.close()
-	for cost := connectionCost; ; {
-		d.queue.accept(cost)
-		conn, err := d.Listener.Accept()
-		if err != nil {
-			return
-		}
-		if channel := d.channelOf(conn); len(d.held) < cap(d.held) && d.queue.crowded(channel, closedAfter) {
-			waiting.Inc()
-			d.held <- newcomer{conn, channel, time.Now()}
-			cost = doorCost
-		} else {
-			d.letIn(conn)
-			cost = connectionCost
-		}
-	}
-}
-
-// release keeps the order in which they came. Most of a crowd that does not fit hangs up here, which costs least.
-func (d *door) release() {
-	for n := range d.held {
-		for time.Since(n.since) < patient && d.queue.crowded(n.channel, 0) && !hasLeft(n.Conn) {
-			time.Sleep(lookEvery)
-		}
-		if waiting.Dec(); hasLeft(n.Conn) {
-			shed.Inc()
-			_ = n.Close()
-		} else {
-			d.queue.accept(connectionCost)
-			d.letIn(n.Conn)
-		}
-	}
-}
-
-func (d *door) letIn(conn net.Conn) {
+func wake(c chan<- struct{}) {
 	select {
-	case d.in <- conn:
-	case <-d.closed:
-		_ = conn.Close()
+	case c <- struct{}{}:
+	default:
 	}
 }
 
-var livePath = regexp.MustCompile(`^GET (?:/t/[^/ ]+)?/hls/([^/]*)/`)
-
-// channelOf looks at a viewer's request, if that has come, and leaves it to be read.
-func (d *door) channelOf(conn net.Conn) string {
-	n := 0
-	withSocket(conn, func(fd int) { n, _, _ = syscall.Recvfrom(fd, d.head[:], syscall.MSG_PEEK) })
-	if match := livePath.FindSubmatch(d.head[:max(n, 0)]); match != nil {
-		return string(match[1])
+func awaitOrLookAgain(c <-chan struct{}) {
+	select {
+	case <-c:
+	case <-time.After(lookEvery):
 	}
-	return ""
-}
-
-// hasLeft reports whether either end has closed a connection that nothing reads yet.
-func hasLeft(conn net.Conn) bool {
-	polled := []unix.PollFd{{Events: pollHungUp}}
-	open := withSocket(conn, func(fd int) {
-		polled[0].Fd = int32(fd)
-		_, _ = unix.Poll(polled, 0) // If it fails, the first read finds out.
-	})
-	return !open || polled[0].Revents != 0
-}
-
-// withSocket calls use with the connection's socket, if it has one that is open.
-func withSocket(conn net.Conn, use func(fd int)) (open bool) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return true
-	}
-	raw, err := socket.SyscallConn()
-	return err == nil && raw.Control(func(fd uintptr) { use(int(fd)) }) == nil
 }

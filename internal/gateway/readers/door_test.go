@@ -113,7 +113,7 @@ func TestANewcomerIsHeldAsideOnlyWhileItsChannelHasACrowdAndThereIsRoom(t *testi
 		delete(q.lanes, "final")
 		q.mu.Unlock()
 		require.Equal(t, requests[:2], []string{accept(), accept()})
-		require.Equal(t, lookEvery, time.Since(began))
+		require.Zero(t, time.Since(began))
 	})
 }
 

@@ -18,8 +18,6 @@ const (
 	requestCost                   = 60 * time.Microsecond
 	// rsaCost is what a key of 2,048 bits adds to a handshake.
 	rsaCost = time.Millisecond
-	// doorCost is that of a connection that is held aside.
-	doorCost = 40 * time.Microsecond
 	// A KiB costs kibCost, and more with TLS or in HTTP/2's frames.
 	kibCost, tlsKiBCost, framedKiBCost = 400 * time.Nanosecond, 700 * time.Nanosecond, 900 * time.Nanosecond
 	// It saves too little to refuse an answer that costs less than largeCost.

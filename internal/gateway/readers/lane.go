@@ -62,6 +62,11 @@ func (l *lane) crowdWaited(turns []*turn, now time.Time, atLeast time.Duration) 
 	return len(l.byArrival) >= crowd && len(turns) > 0 && now.Sub(turns[0].since) >= atLeast
 }
 
+// crowded reports whether a channel has a crowd that has waited so long. If all that it waits for is small, its newcomers need not wait for it to pass.
+func (l *lane) crowded(now time.Time, waited time.Duration) bool {
+	return l.large > 0 && l.crowdWaited(l.byArrival, now, waited)
+}
+
 // overdue reports whether a crowd is not even refused in time, so that it is about to hang up and dial again.
 func (l *lane) overdue(now time.Time) bool { return l.crowdWaited(l.refusable, now, hangsUpAfter) }
 

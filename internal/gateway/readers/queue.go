@@ -41,6 +41,8 @@ type Queue struct {
 	connections atomic.Uint64
 	impatient   impatience
 
+	gaveUp, gaveUpPastDoor lastSeen
+
 	mu sync.Mutex
 	// credit is what is left of this round's batch. New connections may take most of it, since any may be a publisher's.
 	batch, credit, acceptCredit time.Duration
@@ -48,6 +50,8 @@ type Queue struct {
 	lanes                       map[string]*lane
 	rotation                    []*lane
 	turns                       uint64
+	// answers counts those for which no viewer has been let in, and onTime those since the last that was late.
+	answers, onTime int
 }
 
 // New returns a queue, which gives out only one batch until it is run.
@@ -94,6 +98,7 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 			continue
 		}
 		t, refusal := l.next(now)
+		q.noteAnswer(now, l, t)
 		l.remove(t)
 		q.spend(&q.credit, t.cost)
 		q.rotation = append(q.rotation, l)
@@ -101,15 +106,12 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	}
 }
 
-// forAccepts is generous because the kernel's queue is first in, first out. Once it is seconds long, all who leave it have given up.
+// forAccepts is generous because any connection may be a sender's. The door holds viewers back when their answers fall behind.
 func forAccepts(batch time.Duration) time.Duration { return batch * 3 / 4 }
 
 func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
 	if *credit -= cost; *credit < q.batch/8 {
-		select {
-		case q.spent <- struct{}{}:
-		default:
-		}
+		wake(q.spent)
 	}
 }
 
@@ -143,7 +145,7 @@ func (q *Queue) wait(ctx context.Context, channel string, c connection, cost tim
 		err = ctx.Err()
 	}
 	if err != nil && time.Since(t.since) > closedAfter && !errors.Is(context.Cause(ctx), connlimit.ErrEvicted) {
-		if shed.Inc(); c.redials != "" {
+		if q.noteGivingUp(true); c.redials != "" {
 			q.impatient.note(c.redials)
 		}
 	}
@@ -166,13 +168,4 @@ func (q *Queue) overdue() bool {
 	defer q.mu.Unlock()
 	now := time.Now()
 	return slices.ContainsFunc(q.rotation, func(l *lane) bool { return l.overdue(now) })
-}
-
-// crowded reports whether a channel has a crowd that has waited so long. If all that it waits for is small,
-// it costs no more to serve a newcomer than to hold it aside.
-func (q *Queue) crowded(channel string, waited time.Duration) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	l := q.lanes[channel]
-	return channel != "" && l != nil && l.large > 0 && l.crowdWaited(l.byArrival, time.Now(), waited)
 }

@@ -5,16 +5,11 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // Once more have come than the gateway takes in their patience, all who leave a first-in, first-out queue have given up.
 func TestAStarvedGatewayServesAViewerWhoWaitsBeforeThoseWhoHaveLeft(t *testing.T) {
 	const symptom = "its CPU went to viewers who had left"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		_, dial, accept := doorOf(t, 100)
 		const left, waits = "GET /hls/quiet/left" + restOfHead, "GET /hls/quiet/waits" + restOfHead
