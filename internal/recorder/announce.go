@@ -2,18 +2,12 @@ package recorder
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
-	"time"
 
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
-
-// sweepEvery is how often a recorder looks in the store for recordings that were left open, or whose end was not announced.
-const sweepEvery = 30 * time.Second
 
 // announcedGaps is how many of a recording's lost gaps this recorder has sent events for. Its next pack passes that on.
 type announcedGaps struct {
@@ -73,43 +67,4 @@ func (r *Recorder) announceEnd(ctx context.Context, head *recording.Head) error 
 		}
 	}
 	return r.Store.UnmarkLive(ctx, head.Ref)
-}
-
-func (r *Recorder) sweepForever() {
-	for r.Fed() != nil && pace.Sleep(r.life, tickInterval) {
-		continue // Only a feed says which channels are this recorder's.
-	}
-	for again := r.life.Err() == nil; again; again = pace.Sleep(r.life, sweepEvery) {
-		ctx, cancel := context.WithTimeout(r.life, storeLimit)
-		refs, err := r.Store.Live(ctx)
-		for _, ref := range refs {
-			err = errors.Join(err, r.adopt(ctx, ref))
-		}
-		if cancel(); err != nil {
-			slog.Debug("the store's live recordings were not all read", "error", err)
-		}
-	}
-}
-
-// adopt sees to a recording that is marked as live, if its channel is this recorder's.
-func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
-	r.mu.Lock()
-	c := r.channels[ref.Channel]
-	inHand := c != nil && isOpen(c.tip) && c.tip.Ref == ref
-	r.mu.Unlock()
-	if inHand || !r.Owns(ref.Channel.Name) {
-		return nil
-	}
-	switch head, err := r.Store.Head(ctx, ref); {
-	case errors.Is(err, recording.ErrNotFound) && c == nil:
-		return r.Store.UnmarkLive(ctx, ref)
-	case err != nil:
-		return err
-	case head.Closed():
-		return r.announceEnd(ctx, head)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.channel(ref.Channel)
-	return nil
 }

@@ -58,6 +58,8 @@ type channel struct {
 	// tipTaken is when it became known here.
 	tipTaken  time.Time
 	announced announcedGaps
+	// vanished is a later recording, of which a store that has gone back has nothing.
+	vanished *recording.Head
 
 	writing   bool
 	nextWrite time.Time
@@ -165,6 +167,12 @@ func (c *channel) setTip(tip recording.Tip, asked time.Time) {
 	if tip.After(c.tip.Numbers()) {
 		c.nextRepair = time.Time{}
 	}
+	switch number, _ := tip.Numbers(); {
+	case c.vanished != nil && c.vanished.Ref.Number <= number:
+		c.vanished = nil
+	case c.tip.Head != nil && c.tip.Ref.Number > number && c.tip.Manifest.Entries > 0:
+		c.vanished = c.tip.Head
+	}
 	if c.tip, c.tipRead, c.tipTaken = tip, asked, time.Now(); tip.Head != nil {
 		c.advance(tip.Next)
 	}
@@ -205,7 +213,7 @@ func (c *channel) shouldWrite() bool {
 		return false
 	}
 	if len(c.queue) == 0 {
-		return c.owned && (!c.tipIsCurrent() || isOpen(c.tip) && c.graceIsOver(c.tip.Head))
+		return c.owned && (!c.tipIsCurrent() || c.vanished != nil || isOpen(c.tip) && c.graceIsOver(c.tip.Head))
 	}
 	first := c.queue[0]
 	if c.owned {

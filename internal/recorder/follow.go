@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ type Follower struct {
 	// These are told to the nodes.
 	LinkAddress string
 	Store       *StoreClaim
-	// Nodes returns their addresses, in an order that all recorders share.
+	// Nodes returns those of the network file, in an order that all recorders share.
 	Nodes func() []string
 	Call  func(ctx context.Context, node string, r *v1.FollowRequest) (*v1.FollowResponse, error)
 	// Fed is given each feed before the recorder is.
@@ -38,6 +39,8 @@ type Follower struct {
 	mu      sync.Mutex
 	answers map[string]answer
 	everFed bool
+	// memberLists outlast the answers that they came in.
+	memberLists map[string]memberList
 	// others has the other recorders, as last heard by any node.
 	others map[string]heardRecorder
 }
@@ -55,11 +58,11 @@ type answer struct {
 
 // Run follows until ctx ends. It fails if the recorder's key is refused, or at the start if its store is not the network's.
 func (f *Follower) Run(ctx context.Context) error {
-	f.answers, f.others = map[string]answer{}, map[string]heardRecorder{}
+	f.answers, f.others, f.memberLists = map[string]answer{}, map[string]heardRecorder{}, map[string]memberList{}
 	calls, ctx := errgroup.WithContext(ctx)
 	var known []string
 	for again := true; again; again = pace.Sleep(ctx, roster.CallEvery) {
-		for _, node := range f.Nodes() {
+		for _, node := range f.nodesToCall() {
 			if !slices.Contains(known, node) {
 				known = append(known, node)
 				calls.Go(func() error { return f.follow(ctx, node) })
@@ -69,15 +72,22 @@ func (f *Follower) Run(ctx context.Context) error {
 	return calls.Wait()
 }
 
+func (f *Follower) nodesToCall() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.nodes()
+}
+
 func (f *Follower) follow(ctx context.Context, node string) error {
 	for again := true; again; again = pace.Sleep(ctx, roster.CallEvery) {
-		if !slices.Contains(f.Nodes(), node) {
+		if !slices.Contains(f.nodesToCall(), node) {
 			continue
 		}
 		reply, err := f.call(ctx, node)
 		f.mu.Lock()
 		if delete(f.answers, node); err == nil {
 			f.answers[node] = answer{time.Now(), reply.Leading, reply.Clock}
+			f.memberLists[node] = memberList{reply.Node, reply.Members, time.Now()}
 		}
 		f.mu.Unlock()
 		switch {
@@ -108,8 +118,8 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	defer cancel()
 	asked := time.Now()
 	reply, err := f.Call(limited, node, request)
-	if connect.CodeOf(err) == connect.CodeFailedPrecondition && starting {
-		if err := f.Store.refused(ctx, storeID, err); err != nil {
+	if err != nil && starting {
+		if err := f.takeRefusal(ctx, storeID, err); err != nil {
 			return nil, wrongStoreError{err}
 		}
 	}
@@ -118,6 +128,21 @@ func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, e
 	}
 	return reply, f.takeFeed(ctx, reply.Feed, asked)
 }
+
+// takeRefusal fails if no later call can work.
+func (f *Follower) takeRefusal(ctx context.Context, storeID string, refusal error) error {
+	switch {
+	case connect.CodeOf(refusal) == connect.CodeFailedPrecondition:
+		return f.Store.refused(ctx, storeID, refusal)
+	case strings.Contains(refusal.Error(), noStoreInVersion6):
+		// Such a node forgets the store when it restarts, so another recorder may yet name one that is out now.
+		_ = f.Store.settle(ctx, "")
+	}
+	return nil
+}
+
+// noStoreInVersion6 is what a node of that version says in place of a feed that names no store.
+const noStoreInVersion6 = "no recorder is known to have used this store"
 
 // A wrongStoreError ends a recorder that is starting.
 type wrongStoreError struct{ error }
@@ -162,7 +187,7 @@ func (f *Follower) silent() (all []*v1.Recorder) {
 
 // source returns the node to take the feed from: the leader only if no other will do. It needs f.mu.
 func (f *Follower) source() (leader string) {
-	answering := slices.DeleteFunc(slices.Clone(f.Nodes()), func(node string) bool { return time.Since(f.answers[node].at) > answeredWithin })
+	answering := slices.DeleteFunc(f.nodes(), func(node string) bool { return time.Since(f.answers[node].at) > answeredWithin })
 	var newest uint64
 	for _, node := range answering {
 		newest = max(newest, f.answers[node].clock)

@@ -24,6 +24,9 @@ func (r *Recorder) Head(ctx context.Context, ref recording.Ref) (*recording.Head
 	if err != nil {
 		return nil, err
 	}
+	if tip.Damaged && !tip.Closed() && !ref.IsClip() {
+		r.reopen(ref)
+	}
 	p := r.unstored(tip)
 	if tip.Closed() || len(p.steps)+len(r.pendingWithdrawals(ref.Channel)) == 0 {
 		return tip.Head, nil

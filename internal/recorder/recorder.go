@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -26,7 +27,7 @@ const (
 	tickInterval = 100 * time.Millisecond
 	// fetchesAtOnce keeps a link's queue short, since a fetch that waits long is sent to a second gateway too.
 	fetchesAtOnce = 32
-	// writesAtOnce bounds the threads that a hung folder can take.
+	// writesAtOnce bounds the requests that wait for a store that hangs.
 	writesAtOnce = 1024
 )
 
@@ -68,6 +69,7 @@ type Recorder struct {
 	memory, catchUpMemory *semaphore.Weighted
 	fetches, copies       *semaphore.Weighted
 	index                 indexFolder
+	reopening             singleflight.Group
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context
@@ -189,7 +191,7 @@ func (r *Recorder) tick() {
 			go r.index.remove(c.Channel)
 		case r.writes < writesAtOnce && c.shouldWrite():
 			c.writing, r.writes = true, r.writes+1
-			go r.write(c) // Nothing waits for it, since a folder that hangs cannot be interrupted.
+			go r.write(c)
 		}
 	}
 }

@@ -53,22 +53,12 @@ func (c *StoreClaim) Open(ctx context.Context) error {
 func (c *StoreClaim) identify(ctx context.Context, readID func(context.Context, proof.Key) (string, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, claimLimit)
 	defer cancel()
-	var id string
-	done := make(chan error, 1)
-	go func() { // A folder that hangs cannot be interrupted.
-		var err error
-		if id, err = readID(ctx, c.Network); err == nil {
-			err = c.Store.Probe(ctx)
-		}
-		done <- err
-	}()
-	select {
-	case <-ctx.Done():
-		return fmt.Errorf("recorder.store %s: it does not answer", c.Location)
-	case err := <-done:
-		if err != nil {
-			return fmt.Errorf("recorder.store %s: %w", c.Location, err)
-		}
+	id, err := readID(ctx, c.Network)
+	if err == nil {
+		err = c.Store.Probe(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("recorder.store %s: %w", c.Location, err)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -50,15 +50,12 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 	if err != nil {
 		return 0, err
 	}
-	r.mu.Lock()
-	c.drop(leftFromBackup(tip.Head, c.queue))
-	p := planPack(tip.Head, c.queue, &c.view, c.packSegments)
-	r.mu.Unlock()
+	tip, p := r.planNext(c, tip)
 	if p.empty() {
 		return tickInterval, nil
 	}
-	if p.begins {
-		if tip, err = r.begin(ctx, c.Channel, tip.Head, p.private); err != nil {
+	if tip.Pack == 0 {
+		if err := r.Store.MarkLive(ctx, tip.Ref); err != nil {
 			return 0, err
 		}
 	}
@@ -73,6 +70,25 @@ func (r *Recorder) storeNextPack(ctx context.Context, c *channel) (pause time.Du
 		return 0, nil
 	}
 	return packInterval + rand.N(packJitter), nil
+}
+
+// planNext returns a channel's next pack, and the tip that it follows.
+func (r *Recorder) planNext(c *channel, tip recording.Tip) (recording.Tip, *plan) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if gone := c.vanished; gone != nil {
+		tip = recording.Tip{Head: gone.BeforeFirstEntry()}
+		p := planAfter(tip.Head)
+		p.loseUntil(gone.Next)
+		p.ends = gone.Manifest.Ready
+		return tip, p
+	}
+	c.drop(leftFromBackup(tip.Head, c.queue))
+	p := planPack(tip.Head, c.queue, &c.view, c.packSegments)
+	if last, _ := tip.Numbers(); p.begins {
+		tip = recording.Begin(recording.Ref{Channel: c.Channel, Number: last + 1}, p.private)
+	}
+	return tip, p
 }
 
 // freshTip returns one that the store itself has given or taken lately.
@@ -92,15 +108,6 @@ func (r *Recorder) freshTip(ctx context.Context, c *channel) (recording.Tip, err
 	defer r.mu.Unlock()
 	c.setTip(tip, asked)
 	return c.tip, nil
-}
-
-// begin returns the tip of a channel's next recording.
-func (r *Recorder) begin(ctx context.Context, channel recording.Channel, last *recording.Head, private bool) (recording.Tip, error) {
-	ref := recording.Ref{Channel: channel, Number: 1}
-	if last != nil {
-		ref.Number = last.Ref.Number + 1
-	}
-	return recording.Begin(ref, private), r.Store.MarkLive(ctx, ref)
 }
 
 func (r *Recorder) draft(c *channel, tip recording.Tip) *recording.Draft {

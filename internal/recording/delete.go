@@ -13,8 +13,9 @@ import (
 
 const (
 	deletesAtOnce = 16
-	// The reserve is room for tombstones in a store that is full.
-	reserveKey, reserveBytes = "v1/reserve", 64 << 10
+	// The reserve is room for ten tombstones in a store that is full. Each takes a whole block of a disk, and about 400 bytes of a bucket's quota.
+	reserveKey                             = "v1/reserve"
+	folderReserveBytes, bucketReserveBytes = 64 << 10, 4 << 10
 )
 
 // An End is where a channel goes on after a recording, as in a Head.
@@ -31,7 +32,7 @@ func (s *Store) Delete(ctx context.Context, ref Ref) error {
 		if err != nil {
 			return err
 		}
-		if head.Deleted {
+		if head.Deleted && !head.Damaged {
 			if s.OnDelete != nil {
 				s.OnDelete(Tip{Head: head})
 			}
@@ -75,17 +76,15 @@ func (h *Head) olderPackKeys() (keys []string) {
 
 // KeepReserve writes the reserve if it is missing.
 func (s *Store) KeepReserve(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestLimit)
-	defer cancel()
-	r, _, err := s.open(ctx, reserveKey, 0, 1)
-	if err == nil {
-		return r.Close()
-	} else if !errors.Is(err, ErrNotFound) {
+	if kept, err := s.exists(ctx, reserveKey); kept || err != nil {
 		return err
 	}
-	incompressible := make([]byte, reserveBytes)
+	incompressible := make([]byte, bucketReserveBytes)
+	if s.Folder != "" {
+		incompressible = make([]byte, folderReserveBytes)
+	}
 	rand.Read(incompressible)
-	return s.create(ctx, reserveKey, [][]byte{incompressible})
+	return s.createSmall(ctx, reserveKey, incompressible)
 }
 
 // Forget removes what Delete has left. While the channel can broadcast, that is safe only once it has a later recording.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,12 +48,16 @@ func (b *packBody) finish(head *Head) [][]byte {
 func headLocation(pack uint32, prefix []byte) (Location, error) {
 	numbers, ok := bytes.CutPrefix(prefix, []byte(packMagic))
 	if !ok {
-		return Location{}, errors.New("it does not begin as a pack does")
+		return Location{}, fmt.Errorf("%w: it does not begin as a pack does", ErrDamaged)
 	}
 	if format := binary.BigEndian.Uint32(numbers); format != packFormat {
 		return Location{}, fmt.Errorf("it has format %d, and this build reads format %d", format, packFormat)
 	}
-	return Location{pack, binary.BigEndian.Uint64(numbers[4:]), binary.BigEndian.Uint32(numbers[12:])}, nil
+	at := Location{pack, binary.BigEndian.Uint64(numbers[4:]), binary.BigEndian.Uint32(numbers[12:])}
+	if at.Offset > math.MaxUint32 {
+		return Location{}, fmt.Errorf("%w: no pack is as large as it says", ErrDamaged)
+	}
+	return at, nil
 }
 
 func marshal(m proto.Message) []byte {
@@ -89,7 +94,7 @@ func EncodePage(entries []Entry) []byte {
 func (h *Head) DecodePage(index int, data []byte) ([]Entry, error) {
 	entries, err := decodePage(data)
 	if err != nil || index >= len(h.Pages) || proof.Sum(canon.Marshal(new(Public(entries)))) != h.Manifest.Pages[index] {
-		return nil, fmt.Errorf("page %d is damaged", index)
+		return nil, fmt.Errorf("%w in page %d", ErrDamaged, index)
 	}
 	return entries, nil
 }

@@ -1,16 +1,15 @@
 package recording
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tombola-live/tombola/internal/process/durable"
 )
@@ -20,16 +19,15 @@ type folder string
 
 func openFolder(path string) (*Store, error) {
 	path, err := filepath.Abs(path)
-	return &Store{Objects: folder(path), Folder: path}, err
+	return &Store{Objects: interruptibleFolder{folder(path), semaphore.NewWeighted(folderCallsAtOnce)}, Folder: path}, err
 }
 
 func (f folder) path(key string) string { return filepath.Join(string(f), key) }
 
-// List gives all keys in one page.
-func (f folder) List(_ context.Context, prefix string, _ []byte, _ int) (keys []string, next []byte, _ error) {
+func (f folder) list(prefix string) (keys []string, _ error) {
 	entries, err := os.ReadDir(f.path(prefix))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, nil
+		return nil, nil
 	}
 	for _, entry := range entries {
 		key := prefix + entry.Name()
@@ -38,28 +36,33 @@ func (f folder) List(_ context.Context, prefix string, _ []byte, _ int) (keys []
 		}
 		keys = append(keys, key)
 	}
-	return keys, nil, err
+	return keys, err
 }
 
-func (f folder) Read(_ context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+type fileRange struct {
+	data     []byte
+	fileSize int64
+}
+
+func (f folder) read(key string, offset, length int64) (fileRange, error) {
 	file, err := os.Open(f.path(key))
 	if err != nil {
-		return nil, 0, err
+		return fileRange{}, err
 	}
+	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, 0, errors.Join(err, file.Close())
+		return fileRange{}, err
 	}
-	if length < 0 {
-		length = info.Size()
+	if rest := max(info.Size()-offset, 0); length < 0 || length > rest {
+		length = rest
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(file, offset, length), file}, info.Size(), nil
+	data := make([]byte, length)
+	_, err = file.ReadAt(data, offset)
+	return fileRange{data, info.Size()}, err
 }
 
-func (f folder) Create(_ context.Context, key string, parts [][]byte) error {
+func (f folder) create(key string, body *io.SectionReader) error {
 	if _, err := os.Stat(string(f)); err != nil {
 		return fmt.Errorf("%w; create the folder, or mount it", err)
 	}
@@ -68,7 +71,7 @@ func (f folder) Create(_ context.Context, key string, parts [][]byte) error {
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(file, new(net.Buffers(slices.Clone(parts))))
+		_, err = io.CopyN(file, body, body.Size())
 		if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 			os.Remove(draft)
 		}
@@ -83,4 +86,4 @@ func (f folder) Create(_ context.Context, key string, parts [][]byte) error {
 	return err
 }
 
-func (f folder) Remove(_ context.Context, key string) error { return os.Remove(f.path(key)) }
+func (f folder) remove(key string) error { return os.Remove(f.path(key)) }

@@ -85,6 +85,18 @@ func (s *Store) open(ctx context.Context, key string, offset, length int64) (r i
 	return nil, 0, ErrNotFound
 }
 
+func (s *Store) exists(ctx context.Context, key string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestLimit)
+	defer cancel()
+	r, _, err := s.open(ctx, key, 0, 0)
+	if errors.Is(err, ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, r.Close()
+}
+
 func (s *Store) create(ctx context.Context, key string, parts [][]byte) error {
 	if err := s.checkLabel(ctx); err != nil {
 		return err

@@ -22,6 +22,9 @@ import (
 // ErrNotFound reports that there is no such recording, or no such part of one.
 var ErrNotFound = errors.New("no such recording")
 
+// ErrDamaged reports stored bytes that are not those that were written.
+var ErrDamaged = errors.New("the stored copy of this file is damaged")
+
 // A Channel names one in the store. A channel that is deleted and created again has another creation ID.
 type Channel struct {
 	Account, Name string
@@ -150,6 +153,8 @@ type Head struct {
 	Pages []PageRef
 	// Deleted says that only this head is left, which has no pages.
 	Deleted bool
+	// Damaged says that the newest pack is, and that all else here is from an earlier one. It is not stored.
+	Damaged bool
 	// Private says that its segments were listed while the channel was private.
 	Private bool
 	// Ladder has every rendition that was recorded of any of its broadcasts, highest first.
@@ -170,6 +175,9 @@ type Head struct {
 
 // Closed reports whether the channel's next entry belongs to another recording.
 func (h *Head) Closed() bool { return h.Manifest.Ready || h.Deleted }
+
+// Unreadable reports whether all of the recording's packs are damaged. It then counts as deleted, though they are still there.
+func (h *Head) Unreadable() bool { return h.Damaged && h.Manifest.ID == "" }
 
 // PageAtHand returns one of the newest pages if the head was made in this process, and otherwise nil.
 func (h *Head) PageAtHand(index int) []Entry { return h.pagesAtHand[index] }

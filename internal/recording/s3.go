@@ -59,14 +59,15 @@ func openS3(u *url.URL, key Credentials) (*Store, error) {
 		return nil, err
 	}
 	prefix := strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")
-	return &Store{Objects: &bucket{blob.PrefixedBucket(opened, prefix), client, u.Host, prefix}}, nil
+	return &Store{Objects: &bucket{blobs: blob.PrefixedBucket(opened, prefix), client: client, name: u.Host, prefix: prefix}}, nil
 }
 
 // A bucket is a prefix of one at an S3 service.
 type bucket struct {
-	blobs        *blob.Bucket
-	client       *s3.Client
-	name, prefix string
+	blobs          *blob.Bucket
+	client         *s3.Client
+	name, prefix   string
+	warnOfVersions sync.Once
 }
 
 func (b *bucket) List(ctx context.Context, prefix string, token []byte, size int) (keys []string, next []byte, _ error) {
@@ -82,17 +83,15 @@ func (b *bucket) List(ctx context.Context, prefix string, token []byte, size int
 
 func (b *bucket) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
 	r, err := b.blobs.NewRangeReader(ctx, key, offset, length, nil)
-	if err != nil {
+	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable { // It ends before the offset.
+		r, err = b.blobs.NewRangeReader(ctx, key, 0, 0, nil)
+	}
+	if statusOf(err) == http.StatusRequestedRangeNotSatisfiable { // It is empty.
+		return http.NoBody, 0, nil
+	} else if err != nil {
 		return nil, 0, asNotExist(err)
 	}
 	return r, r.Size(), nil
-}
-
-func (b *bucket) Remove(ctx context.Context, key string) error {
-	if strings.HasSuffix(key, "/") {
-		return nil // A prefix goes with its last object.
-	}
-	return asNotExist(b.blobs.Delete(ctx, key))
 }
 
 func asNotExist(err error) error {
@@ -104,13 +103,10 @@ func asNotExist(err error) error {
 
 // Create makes one request. s3blob would copy the bytes, and send a large pack in several requests, each of which is billed.
 func (b *bucket) Create(ctx context.Context, key string, parts [][]byte) error {
-	body, size := &partsReader{parts: parts}, int64(0)
-	defer body.release()
-	for _, part := range parts {
-		size += int64(len(part))
-	}
+	body, release := joined(parts)
+	defer release()
 	_, err := b.client.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: &b.name, Key: new(b.prefix + key), Body: io.NewSectionReader(body, 0, size), ContentLength: &size, IfNoneMatch: new("*"),
+		Bucket: &b.name, Key: new(b.prefix + key), Body: body, ContentLength: new(body.Size()), IfNoneMatch: new("*"),
 	})
 	switch {
 	case statusOf(err) == http.StatusPreconditionFailed:
@@ -119,32 +115,6 @@ func (b *bucket) Create(ctx context.Context, key string, parts [][]byte) error {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
-}
-
-// A partsReader reads some pieces as one.
-type partsReader struct {
-	mu    sync.Mutex
-	parts [][]byte
-}
-
-func (r *partsReader) ReadAt(p []byte, offset int64) (n int, err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, part := range r.parts {
-		skipped := min(offset, int64(len(part)))
-		offset -= skipped
-		if n += copy(p[n:], part[skipped:]); n == len(p) {
-			return n, nil
-		}
-	}
-	return n, io.EOF
-}
-
-// release ends all reading. net/http may go on sending a request after it has returned an answer or an error.
-func (r *partsReader) release() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.parts = nil
 }
 
 func statusOf(err error) int {

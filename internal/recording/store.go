@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,8 @@ import (
 	"iter"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
-
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -30,6 +30,8 @@ type Store struct {
 	OnDelete func(Tip)
 
 	expected atomic.Pointer[Label]
+	// damagedKeys has those that have been logged.
+	damagedKeys sync.Map
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -71,45 +73,6 @@ func (s *Store) refsUnder(ctx context.Context, channel Channel, prefix string) i
 	}
 }
 
-func (s *Store) newestPack(ctx context.Context, ref Ref) (uint32, error) {
-	for pack, err := range s.numbers(ctx, ref.prefix(), packSuffix) {
-		return pack, err
-	}
-	return 0, errNoPack
-}
-
-// Head implements Reader.
-func (s *Store) Head(ctx context.Context, ref Ref) (*Head, error) {
-	pack, err := s.newestPack(ctx, ref)
-	if err != nil {
-		return nil, err
-	}
-	head, err := s.headOf(ctx, ref, pack)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", ref.packKey(pack), err)
-	}
-	return head, nil
-}
-
-// errNoPack is for a recording that was never begun. ErrNotFound alone is also for a pack that a deletion has just removed.
-var errNoPack = fmt.Errorf("%w: it has no pack", ErrNotFound)
-
-func (s *Store) headOf(ctx context.Context, ref Ref, pack uint32) (*Head, error) {
-	prefix, err := s.read(ctx, ref, Location{pack, 0, prefixBytes})
-	if err != nil {
-		return nil, err
-	}
-	at, err := headLocation(pack, prefix)
-	if err != nil {
-		return nil, err
-	}
-	data, err := s.read(ctx, ref, at)
-	if err != nil {
-		return nil, err
-	}
-	return decodeHead(ref, pack, data)
-}
-
 // Page implements Reader.
 func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error) {
 	if index < 0 || index >= len(head.Pages) {
@@ -132,7 +95,10 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 
 // Open implements Reader.
 func (s *Store) Open(ctx context.Context, ref Ref, b Blob) (io.ReadCloser, error) {
-	r, _, err := s.open(ctx, ref.packKey(b.Pack), int64(b.Offset), int64(b.Bytes))
+	r, size, err := s.open(ctx, ref.packKey(b.Pack), int64(b.Offset), int64(b.Bytes))
+	if err == nil && uint64(size) < b.Offset+uint64(b.Bytes) {
+		return nil, errors.Join(fmt.Errorf("%w: its pack is cut short", ErrDamaged), r.Close())
+	}
 	return r, err
 }
 
@@ -144,48 +110,36 @@ func (s *Store) read(ctx context.Context, ref Ref, at Location) ([]byte, error) 
 		return nil, err
 	}
 	defer r.Close()
-	data, err := io.ReadAll(r)
-	if err == nil && len(data) != int(at.Bytes) {
-		err = io.ErrUnexpectedEOF
-	}
+	data := make([]byte, at.Bytes)
+	_, err = io.ReadFull(r, data)
 	return data, err
 }
 
-// Tip returns a recording's head, with its open page unless it is closed.
-func (s *Store) Tip(ctx context.Context, ref Ref) (tip Tip, err error) {
-	tip.Head, err = s.Head(ctx, ref)
-	if err == nil && !tip.Closed() && tip.Manifest.Entries%proof.PageEntries != 0 {
-		tip.OpenPage, err = s.Page(ctx, tip.Head, len(tip.Pages)-1)
-	}
-	return tip, err
-}
+var errStoreWentBack = errors.New("the store lacks a pack that it had taken, so it is an older copy; what it lacks becomes gaps")
 
-// Newest returns the tip of a channel's newest recording. Its Head is nil if there is none.
-func (s *Store) Newest(ctx context.Context, channel Channel) (Tip, error) {
-	for ref, err := range s.Recordings(ctx, channel) {
-		if err != nil {
-			return Tip{}, err
-		}
-		if tip, err := s.Tip(ctx, ref); !errors.Is(err, errNoPack) {
-			return tip, err
-		}
-	}
-	return Tip{}, nil
-}
-
-// Write adds a pack to its recording, and succeeds only once the right store lists it as the newest. It fails with ErrExists if
-// another has its name, or a later one: a deletion frees the names before its tombstone, so a late write can land there.
+// Write adds a pack to its recording, and succeeds only once the right store lists it as the newest, with the one before it.
+// It fails with ErrExists if another has its name, or a later one: a deletion frees the names before its tombstone, so a late write can land there.
 func (s *Store) Write(ctx context.Context, pack *Pack) error {
 	if err := s.create(ctx, pack.Ref.packKey(pack.Pack), pack.parts); err != nil {
 		return err
 	}
-	switch newest, err := s.newestPack(ctx, pack.Ref); {
-	case err != nil && !errors.Is(err, errNoPack):
-		return err
-	case newest > pack.Pack:
-		return ErrExists
-	case newest < pack.Pack:
-		return errors.New("the store does not list a pack that it has just taken")
+	for newest, err := range s.packs(ctx, pack.Ref) {
+		switch {
+		case err != nil:
+			return err
+		case newest.number > pack.Pack:
+			return ErrExists
+		case newest.number < pack.Pack:
+			return errNotListed
+		case newest.followsHole && pack.Ref.IsClip():
+			return errStoreWentBack
+		case newest.followsHole: // The mark may have gone too.
+			return cmp.Or(s.MarkLive(ctx, pack.Ref), errStoreWentBack)
+		default:
+			return nil
+		}
 	}
-	return nil
+	return errNotListed
 }
+
+var errNotListed = errors.New("the store does not list a pack that it has just taken")

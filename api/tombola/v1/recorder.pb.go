@@ -529,7 +529,10 @@ type FollowResponse struct {
 	Clock uint64 `protobuf:"varint,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Feed  *Feed  `protobuf:"bytes,3,opt,name=feed,proto3" json:"feed,omitempty"`
 	// The recorders that this node has not heard for a moment.
-	Silent        []*Recorder `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
+	Silent []*Recorder `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
+	// Its name, and all nodes as it knows them. A recorder's network file may lack some.
+	Node          string    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +591,20 @@ func (x *FollowResponse) GetFeed() *Feed {
 func (x *FollowResponse) GetSilent() []*Recorder {
 	if x != nil {
 		return x.Silent
+	}
+	return nil
+}
+
+func (x *FollowResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *FollowResponse) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
 	}
 	return nil
 }
@@ -940,7 +957,7 @@ var File_tombola_v1_recorder_proto protoreflect.FileDescriptor
 const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\n" +
 	"\x19tombola/v1/recorder.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"\xd8\x03\n" +
+	"tombola.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xd8\x03\n" +
 	"\bRecorder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06absent\x18\x02 \x01(\bR\x06absent\x12\x1b\n" +
@@ -981,12 +998,14 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x03(\v2\x14.tombola.v1.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"wants_feed\x18\x04 \x01(\bR\twantsFeed\x12,\n" +
-	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\x94\x01\n" +
+	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xd6\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
 	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\x12,\n" +
-	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xb3\x02\n" +
+	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x12\x12\n" +
+	"\x04node\x18\x05 \x01(\tR\x04node\x12,\n" +
+	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\"\xb3\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
@@ -1054,8 +1073,9 @@ var file_tombola_v1_recorder_proto_goTypes = []any{
 	(*ChannelFeed)(nil),           // 8: tombola.v1.ChannelFeed
 	(*ListRecordersRequest)(nil),  // 9: tombola.v1.ListRecordersRequest
 	(*ListRecordersResponse)(nil), // 10: tombola.v1.ListRecordersResponse
-	(*Gateway)(nil),               // 11: tombola.v1.Gateway
-	(*Holder)(nil),                // 12: tombola.v1.Holder
+	(*Member)(nil),                // 11: tombola.v1.Member
+	(*Gateway)(nil),               // 12: tombola.v1.Gateway
+	(*Holder)(nil),                // 13: tombola.v1.Holder
 }
 var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	3,  // 0: tombola.v1.Progress.channel:type_name -> tombola.v1.RecordedChannel
@@ -1068,24 +1088,25 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	1,  // 7: tombola.v1.FollowRequest.silent:type_name -> tombola.v1.Recorder
 	7,  // 8: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
 	1,  // 9: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
-	11, // 10: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
-	12, // 11: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
-	1,  // 12: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
-	8,  // 13: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
-	3,  // 14: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 15: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
-	2,  // 16: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
-	2,  // 17: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
-	1,  // 18: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
-	5,  // 19: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
-	9,  // 20: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
-	6,  // 21: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
-	10, // 22: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
-	21, // [21:23] is the sub-list for method output_type
-	19, // [19:21] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	11, // 10: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
+	12, // 11: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
+	13, // 12: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
+	1,  // 13: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
+	8,  // 14: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
+	3,  // 15: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
+	0,  // 16: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
+	2,  // 17: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
+	2,  // 18: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
+	1,  // 19: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
+	5,  // 20: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
+	9,  // 21: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
+	6,  // 22: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
+	10, // 23: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_recorder_proto_init() }
@@ -1093,6 +1114,7 @@ func file_tombola_v1_recorder_proto_init() {
 	if File_tombola_v1_recorder_proto != nil {
 		return
 	}
+	file_tombola_v1_ledger_proto_init()
 	file_tombola_v1_records_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

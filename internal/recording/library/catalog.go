@@ -181,7 +181,10 @@ func (l *Library) describe(ctx context.Context, r Recording) (Summary, error) {
 // delete returns once the recording can no longer be read. Its packs may take longer to go, and a sweep removes any that are left.
 func (l *Library) delete(ctx context.Context, r Recording) (none struct{}, _ error) {
 	head, err := l.headOrTombstone(ctx, r.Channel, r.ID, 0)
-	if err != nil || head.Deleted {
+	switch {
+	case err == nil && head.Unreadable():
+		return none, l.store.Delete(ctx, head.Ref)
+	case err != nil || head.Deleted:
 		return none, err
 	}
 	done, ref := make(chan error, 1), head.Ref

@@ -23,7 +23,7 @@ const farAhead = 1800
 const recentFor, recentEntries = 2 * time.Minute, 60
 
 // ErrDamaged reports stored bytes that are not those that were listed.
-var ErrDamaged = errors.New("the stored copy of this file is damaged")
+var ErrDamaged = recording.ErrDamaged
 
 // A File is one of a recording's.
 type File struct {

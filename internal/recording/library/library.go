@@ -115,7 +115,7 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 		}
 		l.heads.Add(ref, head)
 	}
-	if head.Manifest.ID != id {
+	if head.Manifest.ID != id && !head.Unreadable() {
 		return nil, recording.ErrNotFound
 	}
 	return head.Head, nil
@@ -123,10 +123,13 @@ func (l *Library) headOrTombstone(ctx context.Context, channel recording.Channel
 
 func (l *Library) head(ctx context.Context, channel recording.Channel, id string, maxAge time.Duration) (*recording.Head, error) {
 	head, err := l.headOrTombstone(ctx, channel, id, maxAge)
-	if err == nil && !isVisible(head) {
-		return nil, recording.ErrNotFound
+	switch {
+	case err != nil || isVisible(head):
+		return head, err
+	case head.Damaged && !head.Deleted:
+		return nil, ErrDamaged
 	}
-	return head, err
+	return nil, recording.ErrNotFound
 }
 
 // presentHead is head for an answer that shows where a recording ends. For a live one, only its owner gives that.

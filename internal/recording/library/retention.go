@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -62,8 +63,11 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 	if err != nil {
 		return err
 	}
+	written := uint64(retention.NowUnixMs)
 	return l.everyHead(ctx, channel, func(head *recording.Head, newest bool) error {
-		if err := l.applyRetention(ctx, retention, head, newest); !errors.Is(err, recording.ErrNotFound) {
+		written = cmp.Or(head.Written, written) // One that has lost its date is older than the last one.
+		age := time.Duration(retention.NowUnixMs-int64(written)) * time.Millisecond
+		if err := l.applyRetention(ctx, retention, head, age, newest); !errors.Is(err, recording.ErrNotFound) {
 			return err
 		}
 		return nil
@@ -71,11 +75,13 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 }
 
 // applyRetention takes both dates from the ledger, so that no recorder's or broadcaster's wrong clock deletes anything.
-func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetentionResponse, head *recording.Head, newest bool) error {
-	age := time.Duration(retention.NowUnixMs-int64(head.Written)) * time.Millisecond
+func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetentionResponse, head *recording.Head, age time.Duration, newest bool) error {
 	channelDeleted := retention.State == pb.GetRetentionResponse_STATE_DELETED
 	expired := retention.Days > 0 && age > time.Duration(retention.Days)*day && !head.Ref.IsClip()
 	switch {
+	case head.Damaged && (expired || channelDeleted):
+		return l.store.Delete(ctx, head.Ref)
+	case head.Damaged: // Staff may yet put a good copy of the pack back.
 	case head.Deleted && age > day && (!newest || channelDeleted):
 		return l.store.Forget(ctx, head.Ref)
 	case head.Deleted, isUnfinishedClip(head) && age > time.Hour: // A deletion or a clip may have been interrupted.

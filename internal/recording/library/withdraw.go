@@ -101,7 +101,7 @@ func (l *Library) withdrawFromNewest(
 		}
 		stalled.Reset(withdrawalStallLimit)
 		switch head, err := l.store.Head(ctx, ref); {
-		case errors.Is(err, recording.ErrNotFound):
+		case errors.Is(err, recording.ErrNotFound), err == nil && head.Manifest.ID == "": // Damage has left nothing of it, not even a date.
 		case err != nil: // Beginning again at each error would never reach the oldest of many.
 			failures = errors.Join(failures, err)
 		case head.Written < earliest:
@@ -130,7 +130,9 @@ type pageReader func(ctx context.Context, head *recording.Head, index int) ([]re
 func stillToWithdraw(ctx context.Context, head *recording.Head, withdrawals []recording.Withdrawal, read pageReader) (found []proof.Withdrawn, _ error) {
 	for index := range slices.Backward(head.Pages) {
 		page, err := read(ctx, head, index)
-		if err != nil {
+		if errors.Is(err, ErrDamaged) {
+			continue // None of its segments can be served.
+		} else if err != nil {
 			return nil, err
 		}
 		found = append(found, head.StillToWithdraw(index*proof.PageEntries, page, withdrawals)...)

@@ -1,0 +1,173 @@
+package recording
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A recording's state is in its newest pack, unless that is damaged or an orphan: one that was written after a pack which
+// the store has lost. Then the recording goes on from an earlier pack, and what came after that becomes gaps.
+
+// errNoPack is for a recording that was never begun. ErrNotFound alone is also for a pack that a deletion has just removed.
+var errNoPack = fmt.Errorf("%w: it has no pack", ErrNotFound)
+
+type listedPack struct {
+	number uint32
+	// followsHole says that the one before it is not listed.
+	followsHole bool
+}
+
+// packs lists a recording's, newest first.
+func (s *Store) packs(ctx context.Context, ref Ref) iter.Seq2[listedPack, error] {
+	return func(yield func(listedPack, error) bool) {
+		var later uint32
+		for number, err := range s.numbers(ctx, ref.prefix(), packSuffix) {
+			if err != nil {
+				yield(listedPack{}, err)
+				return
+			}
+			if later != 0 && !yield(listedPack{later, number != later-1}, nil) {
+				return
+			}
+			later = number
+		}
+		if later != 0 {
+			yield(listedPack{later, later != 1}, nil)
+		}
+	}
+}
+
+// Head implements Reader.
+func (s *Store) Head(ctx context.Context, ref Ref) (*Head, error) {
+	tip, err := s.soundTip(ctx, ref, false)
+	return tip.Head, err
+}
+
+// Tip returns a recording's head, with its open page unless it is closed.
+func (s *Store) Tip(ctx context.Context, ref Ref) (Tip, error) { return s.soundTip(ctx, ref, true) }
+
+// Newest returns the tip of a channel's newest recording. Its Head is nil if there is none.
+func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ error) {
+	for ref, err := range s.Recordings(ctx, channel) {
+		if err != nil {
+			return Tip{}, err
+		}
+		tip, err := s.Tip(ctx, ref)
+		if errors.Is(err, errNoPack) {
+			continue
+		} else if err != nil {
+			return Tip{}, err
+		}
+		if newest.Head == nil {
+			newest = tip
+		}
+		// After one that is unreadable, the channel goes on from where it had come to before.
+		if newest.Next, newest.LastListed = tip.Next, tip.LastListed; !tip.Unreadable() {
+			break
+		}
+	}
+	return newest, nil
+}
+
+// soundTip returns that of the newest pack that is neither damaged nor an orphan, under the number of the newest of all.
+func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, error) {
+	sound, newest, damaged := Tip{Head: &Head{Ref: ref, Deleted: true}}, uint32(0), false
+	for pack, err := range s.packs(ctx, ref) {
+		if err != nil {
+			return Tip{}, err
+		}
+		newest = max(newest, pack.number)
+		tip, err := s.tipOf(ctx, ref, pack.number, withOpenPage)
+		if errors.Is(err, ErrDamaged) {
+			damaged = true
+			continue
+		} else if err != nil {
+			return Tip{}, fmt.Errorf("read %s: %w", ref.packKey(pack.number), err)
+		}
+		if orphan, err := s.isOrphan(ctx, tip.Head, pack); err != nil {
+			return Tip{}, err
+		} else if !orphan {
+			sound = tip
+			break
+		}
+		sound.Head = tip.BeforeFirstEntry()
+	}
+	if newest == 0 {
+		return Tip{}, errNoPack
+	}
+	sound.Pack, sound.Damaged = newest, damaged
+	return sound, nil
+}
+
+// isOrphan is false once a recording's end has been announced, since its last pack was sound then.
+func (s *Store) isOrphan(ctx context.Context, head *Head, pack listedPack) (bool, error) {
+	switch {
+	case !pack.followsHole, head.Deleted:
+		return false, nil
+	case head.Manifest.Ready:
+		return s.exists(ctx, head.Ref.liveKey())
+	}
+	return true, nil
+}
+
+// BeforeFirstEntry returns the recording with no pack.
+func (h *Head) BeforeFirstEntry() *Head {
+	return &Head{
+		Ref: h.Ref, Manifest: proof.Manifest{ID: h.Manifest.ID, Channel: h.Manifest.Channel}, Private: h.Private, Ladder: h.Ladder, Tracks: h.Tracks,
+		Next: h.First(), LastListed: h.LastListed, Written: h.Written,
+	}
+}
+
+// First returns the cursor of the first entry. If the recording spans a restore, it counts all entries into the last epoch.
+func (h *Head) First() Cursor {
+	return Cursor{h.Next.RestoreEpoch, h.Next.Position - min(h.Next.Position, proof.Position(h.Manifest.Entries))}
+}
+
+// tipOf believes in damage only if it finds it twice, with the right label after each.
+func (s *Store) tipOf(ctx context.Context, ref Ref, pack uint32, withOpenPage bool) (tip Tip, err error) {
+	for range 2 {
+		tip.Head, err = s.headOf(ctx, ref, pack)
+		if err == nil && withOpenPage && !tip.Closed() && tip.Manifest.Entries%proof.PageEntries != 0 {
+			tip.OpenPage, err = s.Page(ctx, tip.Head, len(tip.Pages)-1)
+		}
+		if !errors.Is(err, ErrDamaged) {
+			return tip, err
+		}
+		if err := s.checkLabel(ctx); err != nil {
+			return tip, err
+		}
+	}
+	s.warnOfDamage(ref.packKey(pack), err)
+	return tip, err
+}
+
+func (s *Store) warnOfDamage(key string, cause error) {
+	if _, known := s.damagedKeys.LoadOrStore(key, true); !known {
+		slog.Error("a pack in the store is damaged, so its recording goes on from the one before", "key", key, "error", cause)
+	}
+}
+
+func (s *Store) headOf(ctx context.Context, ref Ref, pack uint32) (*Head, error) {
+	prefix, err := s.read(ctx, ref, Location{pack, 0, prefixBytes})
+	if err != nil {
+		return nil, err
+	}
+	at, err := headLocation(pack, prefix)
+	if err != nil {
+		return nil, err
+	}
+	data, err := s.read(ctx, ref, at)
+	if err != nil {
+		return nil, err
+	}
+	head, err := decodeHead(ref, pack, data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return head, nil
+}

@@ -1,0 +1,47 @@
+package recording_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/recording"
+)
+
+// cutPack leaves that many bytes of one of the first recording's.
+func cutPack(t *testing.T, store *recording.Store, pack uint32, size int) {
+	key := fmt.Sprintf("%sfffffffe/%08x.pack", first.Channel.Prefix(), ^pack)
+	r, _, err := store.Objects.Read(t.Context(), key, 0, -1)
+	require.NoError(t, err)
+	defer r.Close()
+	data, err := io.ReadAll(r)
+	require.NoError(t, err)
+	require.NoError(t, store.Objects.Remove(t.Context(), key))
+	require.NoError(t, store.Objects.Create(t.Context(), key, [][]byte{data[:size]}))
+}
+
+func TestARecordingIsContinuedFromItsLastPackThatReads(t *testing.T) {
+	inEachStore(t, func(t *testing.T, store *recording.Store) {
+		pack := nextPack(recording.Begin(first, false), 2, false)
+		require.NoError(t, store.Write(t.Context(), pack))
+		for _, size := range []int{0, 10, 100} {
+			tip, err := store.Newest(t.Context(), first.Channel)
+			require.NoError(t, err)
+			require.NoError(t, store.Write(t.Context(), nextPack(tip, 3, false)))
+			cutPack(t, store, requireEntries(t, store, first, 5).Pack, size)
+			requireEntries(t, store, first, 2)
+		}
+	})
+}
+
+func TestARecordingOfWhichNoPackReadsIsErased(t *testing.T) {
+	store, _ := storeWith(t, 1)
+	cutPack(t, store, 1, 100)
+	require.NoError(t, store.Delete(t.Context(), first))
+	folder := first.Channel.Prefix() + "fffffffe/"
+	left, _, err := store.Objects.List(t.Context(), folder, nil, 10)
+	require.NoError(t, err)
+	require.Equal(t, []string{folder + "fffffffd.pack"}, left)
+}

@@ -1,0 +1,12 @@
+# One damaged pack stopped a channel's recording, listing and erasure
+
+**Found by** a tester, who cut one byte from a ready recording's last pack. The next broadcast made no pack. `recording list`, `delete` and the account's `usage` failed, and deleting the channel erased nothing.
+
+**Cause.** A recording's whole state is the head in its newest pack, and every write, list and deletion began by reading that.
+
+**Fix.** The recording [goes on from its last pack that reads](../../decisions/recording/lost-packs.md), and its owner ends it again, with gaps for what the damaged pack held. One with no such pack is left out of lists. Either is erased only by its owner, by retention or with its channel. A damaged clip answers 500.
+
+**Tests.** `TestAChannelIsRecordedPastADamagedPack`, `TestWhatALiveRecordingsDamagedPackHeldBecomesGaps`, `TestARecordingWhoseLastPackIsDamagedBecomesReadyAgain`, `TestARecordingIsContinuedFromItsLastPackThatReads`, `TestADamagedRecordingHidesNoOtherAndIsErasedOnlyWhenDue`.
+
+**Cost.** `recording.ready` may come twice. All of the pack's segments are given up, though most of their bytes may be sound. A withdrawal that only that pack held is lost, if the ledger has forgotten it.
+A head has no checksum, so a flipped bit that still decodes is found only by `verify`.
