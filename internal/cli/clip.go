@@ -19,14 +19,15 @@ type clipCommands struct {
 }
 
 type clipCreate struct {
-	Source string         `arg:"" help:"A recording's ID, or a channel that is being recorded."`
-	Start  time.Duration  `required:"" help:"The time from the recording's start, such as 1m30s. --start=-30s counts back from its end."`
-	End    *time.Duration `help:"As --start. The default is the recording's end."`
+	Source    string         `arg:"" help:"A recording's ID, or a channel that is being recorded."`
+	Start     time.Duration  `required:"" help:"The time from the recording's start, such as 1m30s. --start=-30s counts back from its end."`
+	End       *time.Duration `help:"As --start. The default is the recording's end."`
+	Reference string         `help:"Your own name for the request. For an hour, a repeat with the same one gets the same clip."`
 	Access
 }
 
 func (c clipCreate) Run(ctx context.Context, w io.Writer) error {
-	request := manage.NewClip{Channel: c.Source, Start: c.Start.Seconds()}
+	request := manage.NewClip{Channel: c.Source, Start: c.Start.Seconds(), Reference: c.Reference}
 	if isID := strings.Contains(c.Source, "."); isID {
 		request.Channel, request.Recording = "", c.Source
 	}

@@ -126,7 +126,7 @@ func encodeHead(h *Head) []byte {
 		StartedUnixMs: h.Started, EndedUnixMs: h.Ended, DurationMs: h.DurationMs, Bytes: h.Bytes,
 		Discontinuities: h.Discontinuities, ListedGaps: h.ListedGaps, LostGaps: h.LostGaps,
 		RestoreEpoch: h.Next.RestoreEpoch, NextPosition: uint64(h.Next.Position), LastListed: uint64(h.LastListed), AnnouncedGaps: h.AnnouncedGaps,
-		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks),
+		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks), Order: h.Order,
 	}
 	for _, p := range h.Pages {
 		m.Pages = append(m.Pages, &pb.PageRef{Location: p.proto(), StartMs: p.StartMs, Discontinuities: p.Discontinuities})
@@ -150,7 +150,7 @@ func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
 		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playlist.LadderOf(m.Ladder),
 		Totals: Totals{m.StartedUnixMs, m.EndedUnixMs, m.DurationMs, m.Bytes, m.Discontinuities, m.ListedGaps, m.LostGaps},
 		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playlist.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
-		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks),
+		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order,
 	}
 	for _, p := range m.Pages {
 		h.Pages = append(h.Pages, PageRef{locationOf(p.Location), p.StartMs, p.Discontinuities})

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"strconv"
 
+	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -168,6 +169,8 @@ type Head struct {
 	AnnouncedGaps uint32
 	// Written is the ledger's date when the pack was made, in Unix ms. Started and Ended follow the broadcaster's clock, which may be wrong.
 	Written uint64
+	// Order is nil unless it is a clip that was asked for with a reference.
+	Order *pb.ClipOrder
 
 	// pagesAtHand has the newest pages, by index, if the head was made here.
 	pagesAtHand map[int][]Entry

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -47,6 +48,18 @@ func get(ctx context.Context, u *url.URL, limit int64) (answer, error) {
 	a, err := ask(ctx, u, limit)
 	if err == nil && a.status != http.StatusOK {
 		err = fmt.Errorf("%s answered %d: %.200q", u, a.status, bytes.TrimSpace(a.body))
+	}
+	return a, err
+}
+
+// errWithdrawn is for video that a referee has found wrong. Nothing proves that, but no player has anything to play.
+var errWithdrawn = errors.New("it was withdrawn")
+
+// getVideo is get for a live segment or part.
+func getVideo(ctx context.Context, u *url.URL, limit int64) (answer, error) {
+	a, err := get(ctx, u, limit)
+	if a.status == http.StatusGone {
+		return a, errWithdrawn
 	}
 	return a, err
 }

@@ -66,13 +66,22 @@ func (f *follower) checkSegment(ctx context.Context, media *livePlaylist, positi
 		}
 	}
 	segment, err := f.checkBytes(ctx, media, position, u, listed.Parts)
-	if err != nil {
+	if errors.Is(err, errWithdrawn) {
+		f.noteWithdrawn(position)
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	if counts {
 		f.result.Segments = append(f.result.Segments, segment)
 	}
 	return &f.proofs[position].Source, nil
+}
+
+func (f *follower) noteWithdrawn(position proof.Position) {
+	if !slices.Contains(f.result.Withdrawn, position) {
+		f.result.Withdrawn = append(f.result.Withdrawn, position)
+	}
 }
 
 var errNoOlderProof = errors.New("it is listed with no proof")
@@ -138,7 +147,7 @@ func newest(segments []*m3u8.MediaSegment, n int) int {
 }
 
 func (f *follower) checkBytes(ctx context.Context, media *livePlaylist, position proof.Position, u *url.URL, parts []*m3u8.MediaPart) (Segment, error) {
-	segment, err := get(ctx, u, proof.MaxOutputBytes)
+	segment, err := getVideo(ctx, u, proof.MaxOutputBytes)
 	if err != nil {
 		return Segment{}, err
 	}

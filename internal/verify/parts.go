@@ -54,7 +54,10 @@ func (f *follower) checkParts(ctx context.Context, position proof.Position, part
 		return fmt.Errorf("%s %s, segment %d, part %d: %w", f.channel, f.result.Name, position, index, err)
 	}
 	for index, part := range parts {
-		if err := f.checkPart(ctx, listedPart{position, index, part.URI}, part.Gap); err != nil {
+		if err := f.checkPart(ctx, listedPart{position, index, part.URI}, part.Gap); errors.Is(err, errWithdrawn) {
+			f.noteWithdrawn(position)
+			part.Gap = true // The later checks then ask nothing of its bytes.
+		} else if err != nil {
 			return errorAt(index, err)
 		}
 	}
@@ -76,7 +79,7 @@ func (f *follower) checkPart(ctx context.Context, listed listedPart, gap bool) e
 	if err != nil || f.parts[listed] != nil {
 		return err
 	}
-	served, err := get(ctx, u, maxPartBytes)
+	served, err := getVideo(ctx, u, maxPartBytes)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,15 +44,27 @@ func (c *recordingCheck) readPlaylist(ctx context.Context, name string) (text []
 	return c.files.read(ctx, c.playlistFile(name), maxRecordedPlaylistBytes)
 }
 
-func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) error {
+// checkIndex returns the renditions to check. A recording of only gaps signs for none, so there they are those of the index.
+func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) ([]string, error) {
 	text, err := c.readPlaylist(ctx, "index")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var index m3u8.Multivariant
 	if err := index.Unmarshal(text); err != nil {
-		return fmt.Errorf("%s is not a playlist: %w", library.IndexFile, err)
+		return nil, fmt.Errorf("%s is not a playlist: %w", library.IndexFile, err)
 	}
+	if len(recorded) == 0 {
+		for _, v := range index.Variants {
+			recorded = append(recorded, renditionName.FindString(v.URI))
+		}
+	}
+	return recorded, cmp.Or(c.checkVariants(ctx, &index, recorded), checkLines(&url.URL{Path: library.IndexFile}, text, indexLines, len(index.Variants)))
+}
+
+var renditionName = regexp.MustCompile(`^[\w-]+`)
+
+func (c *recordingCheck) checkVariants(ctx context.Context, index *m3u8.Multivariant, recorded []string) error {
 	for _, v := range index.Variants {
 		if !slices.ContainsFunc(recorded, func(name string) bool { return v.URI == c.playlistFile(name) }) {
 			if slices.ContainsFunc(c.manifest.Withdrawn, func(w proof.Withdrawn) bool { return v.URI == c.playlistFile(string(w.Rendition)) }) {
@@ -65,7 +78,7 @@ func (c *recordingCheck) checkIndex(ctx context.Context, recorded []string) erro
 			return fmt.Errorf("%s lists only sound: %w", library.IndexFile, err)
 		}
 	}
-	return checkLines(&url.URL{Path: library.IndexFile}, text, indexLines, len(index.Variants))
+	return nil
 }
 
 func (c *recordingCheck) readMedia(ctx context.Context, rendition string) (*m3u8.Media, error) {
@@ -110,10 +123,13 @@ func (c *recordingCheck) matchingMedia(ctx context.Context, rendition string) (*
 	return nil, err
 }
 
-// playableRange leaves out the gaps at either end, as playlists do.
+// playableRange leaves out the gaps at either end, as playlists do, unless there is nothing else.
 func (c *recordingCheck) playableRange() (first, end int) {
 	for end = len(c.entries); end > 0 && c.entries[end-1].Gap != 0; {
 		end--
+	}
+	if end == 0 {
+		return 0, len(c.entries)
 	}
 	for first < end && c.entries[first].Gap != 0 {
 		first++

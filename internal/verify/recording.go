@@ -204,8 +204,8 @@ func (c *recordingCheck) chooseRenditions(ctx context.Context) (recorded []strin
 	}
 	switch {
 	case c.only == "":
-		return recorded, c.checkIndex(ctx, recorded)
-	case !slices.Contains(recorded, c.only):
+		return c.checkIndex(ctx, recorded)
+	case len(recorded) > 0 && !slices.Contains(recorded, c.only):
 		return nil, fmt.Errorf("the recording has no rendition %q; it has %s", c.only, strings.Join(recorded, ", "))
 	}
 	return []string{c.only}, nil

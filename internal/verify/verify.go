@@ -43,6 +43,8 @@ type Rendition struct {
 	Name     string    `json:"name"`
 	Segments []Segment `json:"segments"`
 	Gaps     int       `json:"gaps"`
+	// Withdrawn has the positions at which a segment or a part answered 410. They are not counted as checked.
+	Withdrawn []proof.Position `json:"withdrawn,omitempty"`
 	// Parts counts those of a low-latency playlist that passed.
 	Parts int `json:"parts,omitempty"`
 }
@@ -92,6 +94,9 @@ func (r Report) String() string {
 		}
 		if rendition.Parts > 0 {
 			fmt.Fprintf(&b, "ok  %s %s  parts: %d\n", r.Channel, rendition.Name, rendition.Parts)
+		}
+		for _, position := range rendition.Withdrawn {
+			fmt.Fprintf(&b, "--  %s %s #%d  withdrawn, as the server says\n", r.Channel, rendition.Name, position)
 		}
 		if rendition.Gaps > 0 {
 			fmt.Fprintf(&b, "--  %s %s  gaps: %d\n", r.Channel, rendition.Name, rendition.Gaps)

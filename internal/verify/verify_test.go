@@ -30,6 +30,8 @@ type broadcast struct {
 	parts   []playlist.Part
 	blobs   map[proof.Hash][]byte
 	awaited atomic.Bool
+
+	withdrawals []playlist.Withdrawal
 }
 
 func output(position proof.Position, rendition string) []byte {
@@ -58,7 +60,7 @@ func newBroadcast() *broadcast {
 }
 
 func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
-	view := &playlist.View{First: 10, Entries: b.entries[:3], Parts: b.parts, Ladder: proof.DefaultLadder()}
+	view := &playlist.View{First: 10, Entries: b.entries[:3], Parts: b.parts, Ladder: proof.DefaultLadder(), Withdrawals: b.withdrawals}
 	if wait != nil {
 		b.awaited.Store(true)
 	}

@@ -21,12 +21,12 @@ func (r *lowLatencyRegistry) Channel(name string) *registry.Channel {
 	return channel
 }
 
-func TestCachesKeepTheNewestRecordedSegmentsOfALowLatencyChannelBriefly(t *testing.T) {
+func TestCachesKeepALowLatencyChannelsRecordingBrieflyWhileAVerdictCanCome(t *testing.T) {
 	store := recordingtest.NewStore(t)
 	id := recordingtest.Begin(t, store, news, 1).Write(strings.Repeat("s", 70)).Manifest.ID
 	client := recordingtest.Serve(t, recorderOf(t, store, store))
 	router := routerOf(New(new(lowLatencyRegistry), client, client, budget.New(64<<20)))
-	for number, want := range map[int]string{0: "public, max-age=600, immutable", 69: "public, max-age=2"} {
+	for number, want := range map[int]string{0: "public, max-age=2", 69: "public, max-age=2"} {
 		w := httptest.NewRecorder()
 		router.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/vod/"+id+"/"+recordingtest.SegmentFile("720p", number), nil))
 		require.Equal(t, want, w.Header().Get("Cache-Control"))

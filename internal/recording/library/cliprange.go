@@ -14,6 +14,10 @@ type ClipRequest struct {
 	Recording
 	Start float64  `json:"start"`
 	End   *float64 `json:"end"`
+	// Reference is the caller's own, if any. A repeat with the same one gets the same clip, even if the recording is gone.
+	Reference string `json:"reference"`
+	// OfChannel says that the caller meant whichever recording was live.
+	OfChannel bool `json:"of_channel"`
 }
 
 // rangeMs places the request in a recording of this length.

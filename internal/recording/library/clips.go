@@ -2,7 +2,6 @@ package library
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -23,38 +22,6 @@ type clipPlan struct {
 	Last   int       `json:"last"`
 	// Withdrawn counts what the source had withdrawn when the clip was claimed.
 	Withdrawn int `json:"withdrawn"`
-}
-
-func (l *Library) claimClip(ctx context.Context, r ClipRequest) (plan clipPlan, _ error) {
-	source, err := l.presentHead(ctx, r.Channel, r.ID, 0)
-	if err != nil {
-		return plan, err
-	}
-	if plan.First, plan.Last, err = l.clipEntries(ctx, source, r); err != nil {
-		return plan, err
-	}
-	retention, err := l.retentionOf(ctx, r.Channel)
-	if err != nil {
-		return plan, err
-	}
-	ref := recording.Ref{Channel: r.Channel, Number: recording.FirstClip}
-	for newest, err := range l.store.Clips(ctx, r.Channel) {
-		if err != nil {
-			return plan, err
-		}
-		ref.Number = newest.Number + 1
-		break
-	}
-	for ; ; ref.Number++ {
-		draft := recording.Begin(ref, source.Private).Draft()
-		draft.AddRungs(source.Ladder)
-		draft.NoteDate(uint64(retention.NowUnixMs))
-		pack := draft.Sign(l.network, l.recorder, false)
-		if err := l.store.Write(ctx, pack); !errors.Is(err, recording.ErrExists) {
-			plan.Source, plan.ID, plan.Withdrawn = r.Recording, pack.Manifest.ID, len(source.Manifest.Withdrawn)
-			return plan, err
-		}
-	}
 }
 
 func (l *Library) fillClip(ctx context.Context, plan clipPlan) (Summary, error) {

@@ -19,8 +19,8 @@ const playlistHeadAge, entryHeadAge = 250 * time.Millisecond, 10 * time.Second
 // No recorder is waited for that would have to be an hour of entries ahead of this one.
 const farAhead = 1800
 
-// A gateway draws a rerun within 10 s, and holds it for a referee for 30 s. recentFor leaves time for the docket too.
-const recentFor, recentEntries = 2 * time.Minute, 60
+// The ledger keeps a dispute for a day, if no referee rules on it. recentFor outlasts that.
+const recentFor = day + time.Hour
 
 // ErrDamaged reports stored bytes that are not those that were listed.
 var ErrDamaged = recording.ErrDamaged
@@ -92,7 +92,6 @@ func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileReques
 	} else if gapName.MatchString(r.Name) {
 		file.Body = []byte(GapSegment)
 	} else if m := segmentName.FindStringSubmatch(r.Name); m != nil {
-		file.Recent = file.Recent && number(m[2]) >= file.Entries-recentEntries
 		file.Body, file.Hash, err = l.blob(ctx, head, number(m[2]), func(e *recording.Entry) (recording.Blob, bool) {
 			blob, ok := e.Rendition(m[1])
 			return blob, ok && (m[3] == "" || SegmentFile(m[1], number(m[2]), blob.Hash) == r.Name)

@@ -34,7 +34,9 @@ func (l *Library) mediaPlaylist(ctx context.Context, head *recording.Head, form 
 		return nil, errNoFile
 	}
 	first, last, err := l.playableRange(ctx, head)
-	if err != nil {
+	if isOnlyGaps(head, err) {
+		first, last = 0, int(head.Manifest.Entries)-1
+	} else if err != nil {
 		return nil, err
 	}
 	firstPage, withdrawn := first/proof.PageEntries, fmt.Sprint(head.Manifest.Withdrawn)
@@ -57,6 +59,11 @@ func (l *Library) playableRange(ctx context.Context, head *recording.Head) (firs
 		last, err = l.findPlayable(ctx, head, int(head.Manifest.Entries)-1, -1)
 	}
 	return first, last, err
+}
+
+// isOnlyGaps takes playableRange's error. Such a recording lists its gaps once it is ready. Until then, its playlist may yet begin later.
+func isOnlyGaps(head *recording.Head, err error) bool {
+	return errors.Is(err, errNoFile) && head.Manifest.Ready && head.Manifest.Entries > 0
 }
 
 // playableMs returns where in a recording its playlists begin and end. A viewer's seconds count from there.

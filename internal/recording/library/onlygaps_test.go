@@ -6,14 +6,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/recording/library"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAReadyRecordingOfOnlyGapsHasAPlaylist(t *testing.T) {
-	if knownbug.Fails(t, "its playlist is missing") {
-		return
-	}
 	w := newWorld(t)
-	_, err := w.read(w.recordVideo("g.", false), library.IndexFile)
-	require.NoError(t, err, "its playlist is missing")
+	r := w.recordVideo("gg.", false)
+	index, err := w.read(r, library.IndexFile)
+	require.NoError(t, err)
+	require.Contains(t, string(index), "\n720p.m3u8\n")
+	media, err := w.read(r, "720p.m3u8")
+	require.NoError(t, err)
+	require.Contains(t, string(media), "720p/0-gap.ts\n#EXT-X-GAP\n#EXTINF:2.000,\n720p/1-gap.ts\n#EXT-X-ENDLIST\n")
 }

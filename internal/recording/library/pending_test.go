@@ -102,9 +102,9 @@ func TestAClipWithNothingLeftHasNoMP4(t *testing.T) {
 	require.Equal(t, []bool{true, true, false}, []bool{described.MP4Withdrawn, listed[0].MP4Withdrawn, listed[1].MP4Withdrawn})
 }
 
-func TestFilesAreRecentForTwoMinutes(t *testing.T) {
+func TestFilesAreRecentWhileADisputeCanBeOpen(t *testing.T) {
 	w := newClippedWorld(t)
-	for age, recent := range map[time.Duration]bool{time.Minute: true, 3 * time.Minute: false} {
+	for age, recent := range map[time.Duration]bool{time.Minute: true, 24*time.Hour + time.Minute: true, 26 * time.Hour: false} {
 		w.recorder.date.Store(recordingtest.Written + uint64(age.Milliseconds()))
 		for _, name := range []string{"720p/1.ts", "720p.m3u8", library.MP4File} {
 			file, err := w.admin.File(t.Context(), library.FileRequest{Recording: w.whole, Name: name}, library.AnySize)

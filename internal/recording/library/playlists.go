@@ -2,6 +2,7 @@ package library
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/gateway/hls"
@@ -32,7 +33,9 @@ func (l *Library) playlist(ctx context.Context, head *recording.Head, name strin
 
 func (l *Library) index(ctx context.Context, head *recording.Head, forChromium bool) ([]piece, error) {
 	first, last, err := l.playableRange(ctx, head)
-	if err != nil {
+	if isOnlyGaps(head, err) && len(head.Ladder) > 0 {
+		return []piece{newPiece(indexOfGaps(head.Ladder, forChromium))}, nil
+	} else if err != nil {
 		return nil, err
 	}
 	firstPage, lastPage := first/proof.PageEntries, last/proof.PageEntries
@@ -52,6 +55,18 @@ func (l *Library) index(ctx context.Context, head *recording.Head, forChromium b
 		return nil, errNoFile
 	}
 	return []piece{newPiece(text)}, nil
+}
+
+// indexOfGaps has no segments to measure, so it gives each rung the bit rate that was asked for.
+func indexOfGaps(ladder []proof.Profile, forChromium bool) []byte {
+	text, suffix := []byte("#EXTM3U\n#EXT-X-VERSION:3\n"), ""
+	if forChromium {
+		suffix = ".chromium"
+	}
+	for _, rung := range ladder {
+		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d\n%s%s.m3u8\n", 1000*max(int(rung.Kbps), 1), rung.Name, suffix)
+	}
+	return text
 }
 
 // withOriginals counts a substitute as its rung's own segment if the rendition that it came from was not recorded. Otherwise no rung would offer it.

@@ -4,9 +4,10 @@
 
 **Cause.** Gateways told caches to keep a part for a minute, a recorded file for ten, and a live segment for a day, though a rerun could still be open. HTTP has no way to call an answer back.
 
-**Fix.** Parts, and segments that were shown in parts, are kept for 2 s. So are a low-latency channel's newest 60 recorded segments, and its clips and ready playlists, for two minutes after they were written.
+**Fix.** Parts, and segments that were shown in parts, are kept for 2 s. So are a low-latency channel's recorded segments, clips and ready playlists, until 25 hours after their recording's last write.
+That was two minutes at first, which is how long a rerun takes. But the ledger keeps a dispute for a day if the referee is away.
 Other live segments are kept for a minute, which is longer than they are listed.
 
-**Tests.** `TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils` and `TestCachesKeepTheNewestRecordedSegmentsOfALowLatencyChannelBriefly` read the headers.
+**Tests.** `TestAVerdictThatTheLedgerLacksWithdrawsAllThatItSpoils` and `TestCachesKeepALowLatencyChannelsRecordingBrieflyWhileAVerdictCanCome` read the headers.
 
-**Cost.** A cache asks again every 2 s for low-latency video that viewers still want. A verdict that comes over two minutes late, from a referee that was away, can still leave recorded video in caches for ten minutes.
+**Cost.** A cache asks again every 2 s for low-latency video that viewers still want. So for its first day, most reads of such a recording reach a recorder.

@@ -8,7 +8,7 @@ A clip must outlive its recording, verify, and be an MP4 too.
 | **Copy the segments into packs of its own** | Taken. Its number has the top bit set, so serving, tokens, `verify`, export and takedowns needed no new case |
 
 A call may reach several recorders, and each would make a clip. So one call claims an ID, and a second, which is safe to repeat, fills it. Spare claims are never shown, and the sweep removes them.
-A backend that repeats its own `POST` still gets a second clip.
+A backend that repeats its own `POST` [names it](../../bugs/recording/repeated-clip.md).
 
 The MP4 is made once, with its index first, and gateways serve it by ranges in pieces of 1 MiB. It is made in memory, so it takes the highest rendition that fits 128 MiB.
 It closes gaps. Parameter sets stay in the keyframes, and ffmpeg decodes every frame across a change of size. A change of sample rate is refused, since a track has one.

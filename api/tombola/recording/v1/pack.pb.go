@@ -321,7 +321,9 @@ type Head struct {
 	// The ledger's date when the pack was made. The other dates follow the broadcaster's clock.
 	WrittenUnixMs uint64 `protobuf:"varint,17,opt,name=written_unix_ms,json=writtenUnixMs" json:"written_unix_ms,omitempty"`
 	// A recording.Tracks. Earlier releases leave it 0, which means unknown.
-	Tracks        uint32 `protobuf:"varint,18,opt,name=tracks" json:"tracks,omitempty"`
+	Tracks uint32 `protobuf:"varint,18,opt,name=tracks" json:"tracks,omitempty"`
+	// Only for a clip that was asked for with a reference.
+	Order         *ClipOrder `protobuf:"bytes,19,opt,name=order" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +484,100 @@ func (x *Head) GetTracks() uint32 {
 	return 0
 }
 
+func (x *Head) GetOrder() *ClipOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+// A ClipOrder lets a repeat of a request find its clip, and finish it.
+type ClipOrder struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reference string                 `protobuf:"bytes,1,opt,name=reference" json:"reference,omitempty"`
+	// The rest of the request, as text.
+	Request string `protobuf:"bytes,2,opt,name=request" json:"request,omitempty"`
+	// The source's ID, the numbers of its first and last entry in the clip, and how many renditions it had withdrawn.
+	Source        string `protobuf:"bytes,3,opt,name=source" json:"source,omitempty"`
+	First         uint32 `protobuf:"varint,4,opt,name=first" json:"first,omitempty"`
+	Last          uint32 `protobuf:"varint,5,opt,name=last" json:"last,omitempty"`
+	Withdrawn     uint32 `protobuf:"varint,6,opt,name=withdrawn" json:"withdrawn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClipOrder) Reset() {
+	*x = ClipOrder{}
+	mi := &file_tombola_recording_v1_pack_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClipOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClipOrder) ProtoMessage() {}
+
+func (x *ClipOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_recording_v1_pack_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClipOrder.ProtoReflect.Descriptor instead.
+func (*ClipOrder) Descriptor() ([]byte, []int) {
+	return file_tombola_recording_v1_pack_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClipOrder) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *ClipOrder) GetRequest() string {
+	if x != nil {
+		return x.Request
+	}
+	return ""
+}
+
+func (x *ClipOrder) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *ClipOrder) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ClipOrder) GetLast() uint32 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *ClipOrder) GetWithdrawn() uint32 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return 0
+}
+
 var File_tombola_recording_v1_pack_proto protoreflect.FileDescriptor
 
 const file_tombola_recording_v1_pack_proto_rawDesc = "" +
@@ -508,7 +604,7 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\aPageRef\x12:\n" +
 	"\blocation\x18\x01 \x01(\v2\x1e.tombola.recording.v1.LocationR\blocation\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\x12(\n" +
-	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xfb\x04\n" +
+	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xb2\x05\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.tombola.recording.v1.PageRefR\x05pages\x12\x18\n" +
@@ -531,7 +627,15 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"lastListed\x12%\n" +
 	"\x0eannounced_gaps\x18\x10 \x01(\rR\rannouncedGaps\x12&\n" +
 	"\x0fwritten_unix_ms\x18\x11 \x01(\x04R\rwrittenUnixMs\x12\x16\n" +
-	"\x06tracks\x18\x12 \x01(\rR\x06tracksBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\x06tracks\x18\x12 \x01(\rR\x06tracks\x125\n" +
+	"\x05order\x18\x13 \x01(\v2\x1f.tombola.recording.v1.ClipOrderR\x05order\"\xa3\x01\n" +
+	"\tClipOrder\x12\x1c\n" +
+	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\tR\arequest\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\tR\x06source\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\rR\x05first\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\rR\x04last\x12\x1c\n" +
+	"\twithdrawn\x18\x06 \x01(\rR\twithdrawnBKZDgithub.com/tombola-live/tombola/api/tombola/recording/v1;recordingv1\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_tombola_recording_v1_pack_proto_rawDescOnce sync.Once
@@ -545,29 +649,31 @@ func file_tombola_recording_v1_pack_proto_rawDescGZIP() []byte {
 	return file_tombola_recording_v1_pack_proto_rawDescData
 }
 
-var file_tombola_recording_v1_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tombola_recording_v1_pack_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tombola_recording_v1_pack_proto_goTypes = []any{
 	(*Location)(nil),   // 0: tombola.recording.v1.Location
 	(*Entry)(nil),      // 1: tombola.recording.v1.Entry
 	(*Page)(nil),       // 2: tombola.recording.v1.Page
 	(*PageRef)(nil),    // 3: tombola.recording.v1.PageRef
 	(*Head)(nil),       // 4: tombola.recording.v1.Head
-	(*v1.Listing)(nil), // 5: tombola.playlist.v1.Listing
-	(*v1.Rung)(nil),    // 6: tombola.playlist.v1.Rung
+	(*ClipOrder)(nil),  // 5: tombola.recording.v1.ClipOrder
+	(*v1.Listing)(nil), // 6: tombola.playlist.v1.Listing
+	(*v1.Rung)(nil),    // 7: tombola.playlist.v1.Rung
 }
 var file_tombola_recording_v1_pack_proto_depIdxs = []int32{
-	5, // 0: tombola.recording.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
+	6, // 0: tombola.recording.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
 	0, // 1: tombola.recording.v1.Entry.proof:type_name -> tombola.recording.v1.Location
 	0, // 2: tombola.recording.v1.Entry.renditions:type_name -> tombola.recording.v1.Location
 	1, // 3: tombola.recording.v1.Page.entries:type_name -> tombola.recording.v1.Entry
 	0, // 4: tombola.recording.v1.PageRef.location:type_name -> tombola.recording.v1.Location
 	3, // 5: tombola.recording.v1.Head.pages:type_name -> tombola.recording.v1.PageRef
-	6, // 6: tombola.recording.v1.Head.ladder:type_name -> tombola.playlist.v1.Rung
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 6: tombola.recording.v1.Head.ladder:type_name -> tombola.playlist.v1.Rung
+	5, // 7: tombola.recording.v1.Head.order:type_name -> tombola.recording.v1.ClipOrder
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tombola_recording_v1_pack_proto_init() }
@@ -581,7 +687,7 @@ func file_tombola_recording_v1_pack_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_recording_v1_pack_proto_rawDesc), len(file_tombola_recording_v1_pack_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,41 @@
+package library_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/recording/library"
+)
+
+func TestRepeatsOfARequestMakeOneClip(t *testing.T) {
+	w := newWorld(t)
+	request := library.ClipRequest{Recording: w.recordVideo("sss.", false), Start: -2, Reference: "goal", OfChannel: true}
+	var asking sync.WaitGroup
+	for range 4 {
+		asking.Go(func() {
+			_, err := w.admin.NewClip(t.Context(), request)
+			assert.NoError(t, err)
+		})
+	}
+	asking.Wait()
+	require.Len(t, w.clips(), 1)
+	want := w.clips()[0]
+
+	other := request
+	other.Start = 0
+	_, err := w.admin.NewClip(t.Context(), other)
+	require.ErrorContains(t, err, "was given with another range")
+	other.Reference = "foul"
+	_, err = w.admin.NewClip(t.Context(), other)
+	require.NoError(t, err)
+
+	require.NoError(t, w.admin.Delete(t.Context(), request.Recording))
+	request.ID = ""
+	again, err := w.admin.NewClip(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, want, again)
+	require.Len(t, w.clips(), 2)
+}
