@@ -15,6 +15,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+func (c *Config) dir() string { return cmp.Or(c.Dir, defaultDir(c.Key)) }
+
 // defaultDir is named after the key file, since gateways may share a folder. A systemd unit may write only its state folder.
 func defaultDir(key string) string {
 	state, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
@@ -23,7 +25,7 @@ func defaultDir(key string) string {
 
 // openDocket takes up the disputes that an earlier run could not file.
 func openDocket(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget) (*docket.Docket, error) {
-	dir := filepath.Join(cmp.Or(config.Dir, defaultDir(config.Key)), "disputes")
+	dir := filepath.Join(config.dir(), "disputes")
 	var outbox *docket.Store
 	err := durable.MakeFolder(dir)
 	if err == nil {

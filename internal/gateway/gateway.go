@@ -1,10 +1,11 @@
 // Package gateway is the process that takes segments in, has workers transcode them, and
-// serves the playlists. It keeps only unfiled disputes on disk. This package only wires its parts together.
+// serves the playlists. It keeps only unfiled disputes and unpaid debts on disk. This package only wires its parts together.
 package gateway
 
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -124,6 +125,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
 		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket, Memory: g.memory, OnVerdict: g.WithdrawRefuted,
 	})
+	g.Fleet.KeepDebtsIn(filepath.Join(g.config.dir(), "debts.v1"))
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,

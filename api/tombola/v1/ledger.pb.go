@@ -2683,7 +2683,9 @@ type LodgeRequest struct {
 	// Tickets that their accounts must bear. These need no worker, and count toward the 10,000.
 	Charges []*Stub `protobuf:"bytes,3,rep,name=charges,proto3" json:"charges,omitempty"`
 	// Like charges, but of waste that an account with its own workers could have caused. Their refunds need staff's approval.
-	Flagged       []*Stub `protobuf:"bytes,4,rep,name=flagged,proto3" json:"flagged,omitempty"`
+	Flagged []*Stub `protobuf:"bytes,4,rep,name=flagged,proto3" json:"flagged,omitempty"`
+	// What this run, or an earlier one of its gateway, owes and can no longer pay. These count toward the 10,000. Refused before version 7.
+	Debts         []*EarnedDebt `protobuf:"bytes,5,rep,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2746,6 +2748,93 @@ func (x *LodgeRequest) GetFlagged() []*Stub {
 	return nil
 }
 
+func (x *LodgeRequest) GetDebts() []*EarnedDebt {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
+// An EarnedDebt is the pay for a late result. Only the book with its order's id can pay it, so it is safe to repeat.
+type EarnedDebt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// It has earned_by and a charge. Its book may have been bought.
+	Order *BuyBooksRequest_Order `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
+	// When it was earned. After receipt_rounds it is ignored, since its book may have been paid and forgotten.
+	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// If set, the run had yet to hear whether its report of this sequence made the result's first ticket void. That is of this book.
+	VoidingReport uint64 `protobuf:"varint,4,opt,name=voiding_report,json=voidingReport,proto3" json:"voiding_report,omitempty"`
+	VoidBook      []byte `protobuf:"bytes,5,opt,name=void_book,json=voidBook,proto3" json:"void_book,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarnedDebt) Reset() {
+	*x = EarnedDebt{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarnedDebt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarnedDebt) ProtoMessage() {}
+
+func (x *EarnedDebt) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarnedDebt.ProtoReflect.Descriptor instead.
+func (*EarnedDebt) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *EarnedDebt) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *EarnedDebt) GetOrder() *BuyBooksRequest_Order {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *EarnedDebt) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *EarnedDebt) GetVoidingReport() uint64 {
+	if x != nil {
+		return x.VoidingReport
+	}
+	return 0
+}
+
+func (x *EarnedDebt) GetVoidBook() []byte {
+	if x != nil {
+		return x.VoidBook
+	}
+	return nil
+}
+
 type LodgeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2754,7 +2843,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2855,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2868,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type ReportRequest struct {
@@ -2800,7 +2889,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2901,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2914,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -2882,7 +2971,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2983,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +2996,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -2935,7 +3024,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3036,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3049,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -3021,7 +3110,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3122,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3135,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -3208,7 +3297,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3309,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3322,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -3267,7 +3356,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3279,7 +3368,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3292,7 +3381,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -3322,7 +3411,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3423,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3436,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Member) GetName() string {
@@ -3373,7 +3462,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3474,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3487,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3416,7 +3505,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3517,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3530,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 type RemoveMemberRequest struct {
@@ -3453,7 +3542,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3465,7 +3554,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3478,7 +3567,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3496,7 +3585,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3597,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3610,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 type BackupResponse struct {
@@ -3533,7 +3622,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3634,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3647,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -3613,7 +3702,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3714,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3727,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -4072,7 +4161,7 @@ type Life struct {
 
 func (x *Life) Reset() {
 	*x = Life{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4173,7 @@ func (x *Life) String() string {
 func (*Life) ProtoMessage() {}
 
 func (x *Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4186,7 @@ func (x *Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life.ProtoReflect.Descriptor instead.
 func (*Life) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Life) GetRestoredUnixMs() int64 {
@@ -4142,7 +4231,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4243,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4256,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -4210,7 +4299,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4311,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4324,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
@@ -4292,7 +4381,7 @@ type LastChange struct {
 
 func (x *LastChange) Reset() {
 	*x = LastChange{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4393,7 @@ func (x *LastChange) String() string {
 func (*LastChange) ProtoMessage() {}
 
 func (x *LastChange) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4406,7 @@ func (x *LastChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastChange.ProtoReflect.Descriptor instead.
 func (*LastChange) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *LastChange) GetSerial() uint64 {
@@ -4344,7 +4433,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4445,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4458,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReleaseWithdrawalsRequest) GetOnlyIfRedone() bool {
@@ -4387,7 +4476,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4399,7 +4488,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4412,7 +4501,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 type ListRevokedRequest struct {
@@ -4423,7 +4512,7 @@ type ListRevokedRequest struct {
 
 func (x *ListRevokedRequest) Reset() {
 	*x = ListRevokedRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4435,7 +4524,7 @@ func (x *ListRevokedRequest) String() string {
 func (*ListRevokedRequest) ProtoMessage() {}
 
 func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4537,7 @@ func (x *ListRevokedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 type ListRevokedResponse struct {
@@ -4460,7 +4549,7 @@ type ListRevokedResponse struct {
 
 func (x *ListRevokedResponse) Reset() {
 	*x = ListRevokedResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4472,7 +4561,7 @@ func (x *ListRevokedResponse) String() string {
 func (*ListRevokedResponse) ProtoMessage() {}
 
 func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4485,7 +4574,7 @@ func (x *ListRevokedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedResponse.ProtoReflect.Descriptor instead.
 func (*ListRevokedResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListRevokedResponse) GetRevoked() []*Holder {
@@ -4503,7 +4592,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4515,7 +4604,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4528,7 +4617,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 type GetNodeResponse struct {
@@ -4555,7 +4644,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4567,7 +4656,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4580,7 +4669,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -4661,7 +4750,7 @@ type GetVersionsRequest struct {
 
 func (x *GetVersionsRequest) Reset() {
 	*x = GetVersionsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4673,7 +4762,7 @@ func (x *GetVersionsRequest) String() string {
 func (*GetVersionsRequest) ProtoMessage() {}
 
 func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4686,7 +4775,7 @@ func (x *GetVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVersionsRequest.ProtoReflect.Descriptor instead.
 func (*GetVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 type RaiseVersionRequest struct {
@@ -4698,7 +4787,7 @@ type RaiseVersionRequest struct {
 
 func (x *RaiseVersionRequest) Reset() {
 	*x = RaiseVersionRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4710,7 +4799,7 @@ func (x *RaiseVersionRequest) String() string {
 func (*RaiseVersionRequest) ProtoMessage() {}
 
 func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4723,7 +4812,7 @@ func (x *RaiseVersionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseVersionRequest.ProtoReflect.Descriptor instead.
 func (*RaiseVersionRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RaiseVersionRequest) GetVersion() uint32 {
@@ -4745,7 +4834,7 @@ type Versions struct {
 
 func (x *Versions) Reset() {
 	*x = Versions{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4846,7 @@ func (x *Versions) String() string {
 func (*Versions) ProtoMessage() {}
 
 func (x *Versions) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4859,7 @@ func (x *Versions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions.ProtoReflect.Descriptor instead.
 func (*Versions) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Versions) GetActive() uint32 {
@@ -4800,7 +4889,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4812,7 +4901,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4874,7 +4963,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4886,7 +4975,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4990,7 +5079,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5002,7 +5091,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5153,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5165,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5178,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -5117,7 +5206,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5129,7 +5218,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5142,7 +5231,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -5170,7 +5259,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5182,7 +5271,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5195,7 +5284,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -5224,7 +5313,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5236,7 +5325,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5249,7 +5338,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -5293,7 +5382,7 @@ type Change_Edit struct {
 
 func (x *Change_Edit) Reset() {
 	*x = Change_Edit{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5394,7 @@ func (x *Change_Edit) String() string {
 func (*Change_Edit) ProtoMessage() {}
 
 func (x *Change_Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5407,7 @@ func (x *Change_Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
 func (*Change_Edit) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 1}
 }
 
 func (x *Change_Edit) GetRecord() isChange_Edit_Record {
@@ -5409,7 +5498,7 @@ type Change_Prize struct {
 
 func (x *Change_Prize) Reset() {
 	*x = Change_Prize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5421,7 +5510,7 @@ func (x *Change_Prize) String() string {
 func (*Change_Prize) ProtoMessage() {}
 
 func (x *Change_Prize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5434,7 +5523,7 @@ func (x *Change_Prize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
 func (*Change_Prize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 2}
 }
 
 func (x *Change_Prize) GetBook() []byte {
@@ -5506,7 +5595,7 @@ type Change_HeldPrize struct {
 
 func (x *Change_HeldPrize) Reset() {
 	*x = Change_HeldPrize{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5518,7 +5607,7 @@ func (x *Change_HeldPrize) String() string {
 func (*Change_HeldPrize) ProtoMessage() {}
 
 func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5531,7 +5620,7 @@ func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
 func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 3}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 3}
 }
 
 func (x *Change_HeldPrize) GetBook() *Book {
@@ -5566,7 +5655,7 @@ type Change_Convict struct {
 
 func (x *Change_Convict) Reset() {
 	*x = Change_Convict{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5578,7 +5667,7 @@ func (x *Change_Convict) String() string {
 func (*Change_Convict) ProtoMessage() {}
 
 func (x *Change_Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[77]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5591,7 +5680,7 @@ func (x *Change_Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
 func (*Change_Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 4}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 4}
 }
 
 func (x *Change_Convict) GetConviction() *Conviction {
@@ -5621,7 +5710,7 @@ type Change_Work struct {
 
 func (x *Change_Work) Reset() {
 	*x = Change_Work{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5633,7 +5722,7 @@ func (x *Change_Work) String() string {
 func (*Change_Work) ProtoMessage() {}
 
 func (x *Change_Work) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[78]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5646,7 +5735,7 @@ func (x *Change_Work) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
 func (*Change_Work) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 5}
 }
 
 func (x *Change_Work) GetOperator() string {
@@ -5681,7 +5770,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5693,7 +5782,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[79]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +5795,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -5734,7 +5823,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5746,7 +5835,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[81]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5759,7 +5848,7 @@ func (x *Life_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
 func (*Life_Gap) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *Life_Gap) GetFirst() uint64 {
@@ -5787,7 +5876,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5799,7 +5888,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[82]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5812,7 +5901,7 @@ func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56, 0}
 }
 
 func (x *RedoResponse_Refusal) GetIndex() uint32 {
@@ -5844,7 +5933,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5856,7 +5945,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[85]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5869,7 +5958,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -5921,7 +6010,7 @@ type GetNodeResponse_Archive struct {
 
 func (x *GetNodeResponse_Archive) Reset() {
 	*x = GetNodeResponse_Archive{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +6022,7 @@ func (x *GetNodeResponse_Archive) String() string {
 func (*GetNodeResponse_Archive) ProtoMessage() {}
 
 func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[86]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6035,7 @@ func (x *GetNodeResponse_Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Archive.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Archive) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{62, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{63, 1}
 }
 
 func (x *GetNodeResponse_Archive) GetSharesDisk() bool {
@@ -5988,7 +6077,7 @@ type Versions_Node struct {
 
 func (x *Versions_Node) Reset() {
 	*x = Versions_Node{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6000,7 +6089,7 @@ func (x *Versions_Node) String() string {
 func (*Versions_Node) ProtoMessage() {}
 
 func (x *Versions_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[87]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6013,7 +6102,7 @@ func (x *Versions_Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versions_Node.ProtoReflect.Descriptor instead.
 func (*Versions_Node) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{65, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{66, 0}
 }
 
 func (x *Versions_Node) GetRole() string {
@@ -6313,12 +6402,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\fR\x06worker\"\xa0\x01\n" +
+	"\x06worker\x18\x04 \x01(\fR\x06worker\"\xce\x01\n" +
 	"\fLodgeRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
 	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\x12*\n" +
 	"\acharges\x18\x03 \x03(\v2\x10.tombola.v1.StubR\acharges\x12*\n" +
-	"\aflagged\x18\x04 \x03(\v2\x10.tombola.v1.StubR\aflagged\"\x0f\n" +
+	"\aflagged\x18\x04 \x03(\v2\x10.tombola.v1.StubR\aflagged\x12,\n" +
+	"\x05debts\x18\x05 \x03(\v2\x16.tombola.v1.EarnedDebtR\x05debts\"\xb1\x01\n" +
+	"\n" +
+	"EarnedDebt\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12%\n" +
+	"\x0evoiding_report\x18\x04 \x01(\x04R\rvoidingReport\x12\x1b\n" +
+	"\tvoid_book\x18\x05 \x01(\fR\bvoidBook\"\x0f\n" +
 	"\rLodgeResponse\"\xdb\x03\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
@@ -6611,7 +6708,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -6652,289 +6749,292 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*BuyBooksResponse)(nil),           // 36: tombola.v1.BuyBooksResponse
 	(*Stub)(nil),                       // 37: tombola.v1.Stub
 	(*LodgeRequest)(nil),               // 38: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),              // 39: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),              // 40: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),             // 41: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),             // 42: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),            // 43: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),       // 44: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),        // 45: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                     // 46: tombola.v1.Member
-	(*Members)(nil),                    // 47: tombola.v1.Members
-	(*ListMembersRequest)(nil),         // 48: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),        // 49: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),              // 50: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),             // 51: tombola.v1.BackupResponse
-	(*Change)(nil),                     // 52: tombola.v1.Change
-	(*Life)(nil),                       // 53: tombola.v1.Life
-	(*RedoRequest)(nil),                // 54: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 55: tombola.v1.RedoResponse
-	(*LastChange)(nil),                 // 56: tombola.v1.LastChange
-	(*ReleaseWithdrawalsRequest)(nil),  // 57: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 58: tombola.v1.ReleaseWithdrawalsResponse
-	(*ListRevokedRequest)(nil),         // 59: tombola.v1.ListRevokedRequest
-	(*ListRevokedResponse)(nil),        // 60: tombola.v1.ListRevokedResponse
-	(*GetNodeRequest)(nil),             // 61: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 62: tombola.v1.GetNodeResponse
-	(*GetVersionsRequest)(nil),         // 63: tombola.v1.GetVersionsRequest
-	(*RaiseVersionRequest)(nil),        // 64: tombola.v1.RaiseVersionRequest
-	(*Versions)(nil),                   // 65: tombola.v1.Versions
-	(*Activity_Usage)(nil),             // 66: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 67: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 68: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 69: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 70: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 71: tombola.v1.ReportRequest.WorkerTally
-	nil,                                // 72: tombola.v1.InspectResponse.GatewaysHeardEntry
-	(*Change_Payout)(nil),              // 73: tombola.v1.Change.Payout
-	(*Change_Edit)(nil),                // 74: tombola.v1.Change.Edit
-	(*Change_Prize)(nil),               // 75: tombola.v1.Change.Prize
-	(*Change_HeldPrize)(nil),           // 76: tombola.v1.Change.HeldPrize
-	(*Change_Convict)(nil),             // 77: tombola.v1.Change.Convict
-	(*Change_Work)(nil),                // 78: tombola.v1.Change.Work
-	(*Change_Lives)(nil),               // 79: tombola.v1.Change.Lives
-	nil,                                // 80: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 81: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 82: tombola.v1.RedoResponse.Refusal
-	nil,                                // 83: tombola.v1.RedoResponse.DebtsEntry
-	nil,                                // 84: tombola.v1.RedoResponse.LastChangesEntry
-	(*GetNodeResponse_Group)(nil),      // 85: tombola.v1.GetNodeResponse.Group
-	(*GetNodeResponse_Archive)(nil),    // 86: tombola.v1.GetNodeResponse.Archive
-	(*Versions_Node)(nil),              // 87: tombola.v1.Versions.Node
-	(*ChannelSettings)(nil),            // 88: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 89: tombola.v1.Account
-	(*Profile)(nil),                    // 90: tombola.v1.Profile
-	(*Channel)(nil),                    // 91: tombola.v1.Channel
-	(*Gateway)(nil),                    // 92: tombola.v1.Gateway
-	(*Ingest)(nil),                     // 93: tombola.v1.Ingest
-	(*Operator)(nil),                   // 94: tombola.v1.Operator
-	(*Worker)(nil),                     // 95: tombola.v1.Worker
-	(*Engine)(nil),                     // 96: tombola.v1.Engine
-	(*Rules)(nil),                      // 97: tombola.v1.Rules
-	(*Conviction)(nil),                 // 98: tombola.v1.Conviction
-	(*Day)(nil),                        // 99: tombola.v1.Day
-	(*Draw)(nil),                       // 100: tombola.v1.Draw
-	(*DisputeCursor)(nil),              // 101: tombola.v1.DisputeCursor
-	(*Holder)(nil),                     // 102: tombola.v1.Holder
-	(*DisputeNews)(nil),                // 103: tombola.v1.DisputeNews
-	(*Book)(nil),                       // 104: tombola.v1.Book
-	(*Fund)(nil),                       // 105: tombola.v1.Fund
-	(Book_Charge)(0),                   // 106: tombola.v1.Book.Charge
-	(*Slice)(nil),                      // 107: tombola.v1.Slice
-	(*Tally)(nil),                      // 108: tombola.v1.Tally
-	(*GetFundRequest)(nil),             // 109: tombola.v1.GetFundRequest
-	(*UpdateFundRequest)(nil),          // 110: tombola.v1.UpdateFundRequest
-	(*ReviewRefundsRequest)(nil),       // 111: tombola.v1.ReviewRefundsRequest
-	(*Evidence)(nil),                   // 112: tombola.v1.Evidence
-	(*JoinIngestRequest)(nil),          // 113: tombola.v1.JoinIngestRequest
-	(*GetFundResponse)(nil),            // 114: tombola.v1.GetFundResponse
-	(*Payment)(nil),                    // 115: tombola.v1.Payment
-	(*JoinIngestResponse)(nil),         // 116: tombola.v1.JoinIngestResponse
+	(*EarnedDebt)(nil),                 // 39: tombola.v1.EarnedDebt
+	(*LodgeResponse)(nil),              // 40: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),              // 41: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),             // 42: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),             // 43: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),            // 44: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),       // 45: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),        // 46: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                     // 47: tombola.v1.Member
+	(*Members)(nil),                    // 48: tombola.v1.Members
+	(*ListMembersRequest)(nil),         // 49: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),        // 50: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),              // 51: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),             // 52: tombola.v1.BackupResponse
+	(*Change)(nil),                     // 53: tombola.v1.Change
+	(*Life)(nil),                       // 54: tombola.v1.Life
+	(*RedoRequest)(nil),                // 55: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 56: tombola.v1.RedoResponse
+	(*LastChange)(nil),                 // 57: tombola.v1.LastChange
+	(*ReleaseWithdrawalsRequest)(nil),  // 58: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 59: tombola.v1.ReleaseWithdrawalsResponse
+	(*ListRevokedRequest)(nil),         // 60: tombola.v1.ListRevokedRequest
+	(*ListRevokedResponse)(nil),        // 61: tombola.v1.ListRevokedResponse
+	(*GetNodeRequest)(nil),             // 62: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 63: tombola.v1.GetNodeResponse
+	(*GetVersionsRequest)(nil),         // 64: tombola.v1.GetVersionsRequest
+	(*RaiseVersionRequest)(nil),        // 65: tombola.v1.RaiseVersionRequest
+	(*Versions)(nil),                   // 66: tombola.v1.Versions
+	(*Activity_Usage)(nil),             // 67: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 68: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 69: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 70: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 71: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 72: tombola.v1.ReportRequest.WorkerTally
+	nil,                                // 73: tombola.v1.InspectResponse.GatewaysHeardEntry
+	(*Change_Payout)(nil),              // 74: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 75: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 76: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 77: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 78: tombola.v1.Change.Convict
+	(*Change_Work)(nil),                // 79: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 80: tombola.v1.Change.Lives
+	nil,                                // 81: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 82: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 83: tombola.v1.RedoResponse.Refusal
+	nil,                                // 84: tombola.v1.RedoResponse.DebtsEntry
+	nil,                                // 85: tombola.v1.RedoResponse.LastChangesEntry
+	(*GetNodeResponse_Group)(nil),      // 86: tombola.v1.GetNodeResponse.Group
+	(*GetNodeResponse_Archive)(nil),    // 87: tombola.v1.GetNodeResponse.Archive
+	(*Versions_Node)(nil),              // 88: tombola.v1.Versions.Node
+	(*ChannelSettings)(nil),            // 89: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 90: tombola.v1.Account
+	(*Profile)(nil),                    // 91: tombola.v1.Profile
+	(*Channel)(nil),                    // 92: tombola.v1.Channel
+	(*Gateway)(nil),                    // 93: tombola.v1.Gateway
+	(*Ingest)(nil),                     // 94: tombola.v1.Ingest
+	(*Operator)(nil),                   // 95: tombola.v1.Operator
+	(*Worker)(nil),                     // 96: tombola.v1.Worker
+	(*Engine)(nil),                     // 97: tombola.v1.Engine
+	(*Rules)(nil),                      // 98: tombola.v1.Rules
+	(*Conviction)(nil),                 // 99: tombola.v1.Conviction
+	(*Day)(nil),                        // 100: tombola.v1.Day
+	(*Draw)(nil),                       // 101: tombola.v1.Draw
+	(*DisputeCursor)(nil),              // 102: tombola.v1.DisputeCursor
+	(*Holder)(nil),                     // 103: tombola.v1.Holder
+	(*DisputeNews)(nil),                // 104: tombola.v1.DisputeNews
+	(*Book)(nil),                       // 105: tombola.v1.Book
+	(*Fund)(nil),                       // 106: tombola.v1.Fund
+	(Book_Charge)(0),                   // 107: tombola.v1.Book.Charge
+	(*Slice)(nil),                      // 108: tombola.v1.Slice
+	(*Tally)(nil),                      // 109: tombola.v1.Tally
+	(*GetFundRequest)(nil),             // 110: tombola.v1.GetFundRequest
+	(*UpdateFundRequest)(nil),          // 111: tombola.v1.UpdateFundRequest
+	(*ReviewRefundsRequest)(nil),       // 112: tombola.v1.ReviewRefundsRequest
+	(*Evidence)(nil),                   // 113: tombola.v1.Evidence
+	(*JoinIngestRequest)(nil),          // 114: tombola.v1.JoinIngestRequest
+	(*GetFundResponse)(nil),            // 115: tombola.v1.GetFundResponse
+	(*Payment)(nil),                    // 116: tombola.v1.Payment
+	(*JoinIngestResponse)(nil),         // 117: tombola.v1.JoinIngestResponse
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	88,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	89,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	90,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	88,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	90,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	88,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	91,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	92,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	89,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	90,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	91,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	89,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	91,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	89,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	92,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	93,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	93,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
-	66,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	66,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	94,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	95,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	96,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	97,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	98,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	99,  // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	94,  // 9: tombola.v1.ListChannelsResponse.ingests:type_name -> tombola.v1.Ingest
+	67,  // 10: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	67,  // 11: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	95,  // 12: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	96,  // 13: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	97,  // 14: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	98,  // 15: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	99,  // 16: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	100, // 17: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 18: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 19: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	97,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	100, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	95,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	92,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	96,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	101, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
-	97,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	100, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	89,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	91,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	95,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	92,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	96,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	102, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	103, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
-	98,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
-	67,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	68,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	98,  // 20: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	101, // 21: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	96,  // 22: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	93,  // 23: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	97,  // 24: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	102, // 25: tombola.v1.SyncRequest.disputes:type_name -> tombola.v1.DisputeCursor
+	98,  // 26: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	101, // 27: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	90,  // 28: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	92,  // 29: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	96,  // 30: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	93,  // 31: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	97,  // 32: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	103, // 33: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	104, // 34: tombola.v1.SyncResponse.disputes:type_name -> tombola.v1.DisputeNews
+	99,  // 35: tombola.v1.SyncResponse.convictions:type_name -> tombola.v1.Conviction
+	68,  // 36: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	69,  // 37: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	37,  // 38: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
 	37,  // 39: tombola.v1.LodgeRequest.charges:type_name -> tombola.v1.Stub
 	37,  // 40: tombola.v1.LodgeRequest.flagged:type_name -> tombola.v1.Stub
-	69,  // 41: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	70,  // 42: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	71,  // 43: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	97,  // 44: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	89,  // 45: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	94,  // 46: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	95,  // 47: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	92,  // 48: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	98,  // 49: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	91,  // 50: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	104, // 51: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	100, // 52: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	96,  // 53: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	105, // 54: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
-	102, // 55: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	72,  // 56: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
-	93,  // 57: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
-	102, // 58: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	46,  // 59: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 60: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 61: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 62: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 63: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 64: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 65: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	73,  // 66: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	102, // 67: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	28,  // 68: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 69: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 70: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	74,  // 71: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	75,  // 72: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	76,  // 73: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	95,  // 74: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	77,  // 75: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	98,  // 76: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	79,  // 77: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	69,  // 78: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	78,  // 79: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	81,  // 80: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	52,  // 81: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	52,  // 82: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	82,  // 83: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	53,  // 84: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	83,  // 85: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	84,  // 86: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	52,  // 87: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	102, // 88: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	85,  // 89: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	102, // 90: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	86,  // 91: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	87,  // 92: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 93: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	106, // 94: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	107, // 95: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	108, // 96: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	89,  // 97: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	91,  // 98: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	96,  // 99: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	104, // 100: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 101: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	98,  // 102: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	80,  // 103: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	108, // 104: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	53,  // 105: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	56,  // 106: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	46,  // 107: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 108: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 109: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 110: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 111: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 112: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 113: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 114: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	109, // 115: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	110, // 116: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	111, // 117: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 118: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 119: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 120: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 121: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 122: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 123: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 124: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 125: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 126: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 127: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 128: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 129: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 130: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 131: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	112, // 132: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 133: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 134: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 135: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 136: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 137: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	40,  // 138: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	42,  // 139: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	44,  // 140: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	45,  // 141: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	102, // 142: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	59,  // 143: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	61,  // 144: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	48,  // 145: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	46,  // 146: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	49,  // 147: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	63,  // 148: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	64,  // 149: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	50,  // 150: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	57,  // 151: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	113, // 152: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	89,  // 153: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	89,  // 154: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	89,  // 155: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	89,  // 156: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	89,  // 157: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	89,  // 158: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 159: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	114, // 160: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	105, // 161: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	89,  // 162: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	91,  // 163: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	91,  // 164: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 165: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	94,  // 166: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	94,  // 167: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 168: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	94,  // 169: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	95,  // 170: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	95,  // 171: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 172: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	115, // 173: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	98,  // 174: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 175: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	98,  // 176: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 177: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	112, // 178: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 179: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 180: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 181: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	39,  // 182: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	41,  // 183: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	43,  // 184: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	96,  // 185: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	96,  // 186: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	102, // 187: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	60,  // 188: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	62,  // 189: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	47,  // 190: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	47,  // 191: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	47,  // 192: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	65,  // 193: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	65,  // 194: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	51,  // 195: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	58,  // 196: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	116, // 197: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	153, // [153:198] is the sub-list for method output_type
-	108, // [108:153] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	39,  // 41: tombola.v1.LodgeRequest.debts:type_name -> tombola.v1.EarnedDebt
+	68,  // 42: tombola.v1.EarnedDebt.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	70,  // 43: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	71,  // 44: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	72,  // 45: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	98,  // 46: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	90,  // 47: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	95,  // 48: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	96,  // 49: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	93,  // 50: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	99,  // 51: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	92,  // 52: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	105, // 53: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	101, // 54: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	97,  // 55: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	106, // 56: tombola.v1.InspectResponse.fund:type_name -> tombola.v1.Fund
+	103, // 57: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	73,  // 58: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
+	94,  // 59: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
+	103, // 60: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
+	47,  // 61: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 62: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 63: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 64: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 65: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 66: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 67: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	74,  // 68: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	103, // 69: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	28,  // 70: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 71: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 72: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	75,  // 73: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	76,  // 74: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	77,  // 75: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	96,  // 76: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	78,  // 77: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	99,  // 78: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	80,  // 79: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	70,  // 80: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	79,  // 81: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	82,  // 82: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	53,  // 83: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	53,  // 84: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	83,  // 85: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	54,  // 86: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	84,  // 87: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	85,  // 88: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	53,  // 89: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	103, // 90: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	86,  // 91: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	103, // 92: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	87,  // 93: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	88,  // 94: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 95: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	107, // 96: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	108, // 97: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	109, // 98: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	90,  // 99: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	92,  // 100: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	97,  // 101: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	105, // 102: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 103: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	99,  // 104: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	81,  // 105: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	109, // 106: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	54,  // 107: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	57,  // 108: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 109: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 110: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 111: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 112: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 113: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 114: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 115: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 116: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	110, // 117: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	111, // 118: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	112, // 119: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 120: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 121: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 122: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 123: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 124: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 125: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 126: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 127: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 128: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 129: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 130: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 131: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 132: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 133: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	113, // 134: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 135: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 136: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 137: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 138: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 139: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	41,  // 140: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	43,  // 141: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	45,  // 142: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	46,  // 143: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	103, // 144: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	60,  // 145: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	62,  // 146: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	49,  // 147: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	47,  // 148: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	50,  // 149: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	64,  // 150: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	65,  // 151: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	51,  // 152: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	58,  // 153: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	114, // 154: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	90,  // 155: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	90,  // 156: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	90,  // 157: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	90,  // 158: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	90,  // 159: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	90,  // 160: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 161: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	115, // 162: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	106, // 163: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	90,  // 164: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	92,  // 165: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	92,  // 166: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 167: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	95,  // 168: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	95,  // 169: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 170: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	95,  // 171: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	96,  // 172: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	96,  // 173: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 174: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	116, // 175: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	99,  // 176: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 177: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	99,  // 178: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 179: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	113, // 180: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 181: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 182: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 183: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	40,  // 184: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	42,  // 185: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	44,  // 186: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	97,  // 187: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	97,  // 188: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	103, // 189: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	61,  // 190: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	63,  // 191: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	48,  // 192: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	48,  // 193: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	48,  // 194: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	66,  // 195: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	66,  // 196: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	52,  // 197: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	59,  // 198: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	117, // 199: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	155, // [155:200] is the sub-list for method output_type
+	110, // [110:155] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6948,7 +7048,7 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -6974,7 +7074,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_VoidTickets)(nil),
 		(*Change_Work_)(nil),
 	}
-	file_tombola_v1_ledger_proto_msgTypes[74].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[75].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
 		(*Change_Edit_Channel)(nil),
 		(*Change_Edit_Engine)(nil),
@@ -6985,7 +7085,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   88,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

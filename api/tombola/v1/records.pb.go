@@ -1804,7 +1804,9 @@ type Book struct {
 	// Slices that stand for advances, until the book is paid out. The fund then buys those that are void.
 	Pledges []*Slice `protobuf:"bytes,61,rep,name=pledges,proto3" json:"pledges,omitempty"`
 	// The ledger opened it itself, to pay arrears. No gateway has it.
-	ForArrears    bool `protobuf:"varint,62,opt,name=for_arrears,json=forArrears,proto3" json:"for_arrears,omitempty"`
+	ForArrears bool `protobuf:"varint,62,opt,name=for_arrears,json=forArrears,proto3" json:"for_arrears,omitempty"`
+	// What the reserve gave of such a prize. The deposit gave the rest.
+	ReservePart   uint64 `protobuf:"varint,63,opt,name=reserve_part,json=reservePart,proto3" json:"reserve_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1951,13 @@ func (x *Book) GetForArrears() bool {
 		return x.ForArrears
 	}
 	return false
+}
+
+func (x *Book) GetReservePart() uint64 {
+	if x != nil {
+		return x.ReservePart
+	}
+	return 0
 }
 
 // A Payment is the receipt for a win.
@@ -2664,7 +2673,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xc8\x05\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xeb\x05\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -2684,7 +2693,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06charge\x18< \x01(\x0e2\x17.tombola.v1.Book.ChargeR\x06charge\x12+\n" +
 	"\apledges\x18= \x03(\v2\x11.tombola.v1.SliceR\apledges\x12\x1f\n" +
 	"\vfor_arrears\x18> \x01(\bR\n" +
-	"forArrears\"V\n" +
+	"forArrears\x12!\n" +
+	"\freserve_part\x18? \x01(\x04R\vreservePart\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +

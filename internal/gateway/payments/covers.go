@@ -17,6 +17,9 @@ const voidRounds = ticket.WorkerMargin + 1
 type cover struct {
 	work.Debt
 	pool
+	// id is that of its next book. Once the debt is kept, that is the only book that can pay it, however near its draw.
+	id   []byte
+	kept *v1.EarnedDebt
 	// charge is set once the debt is earned and no book could pay it. The ledger is then asked to keep it, if it cannot sell one.
 	charge v1.Book_Charge
 	// inArrears says that it has.
@@ -45,7 +48,7 @@ func (p *Payer) SetAside(debts []work.Debt) {
 	p.covers = make(map[work.Debt]*cover, len(debts))
 	for _, d := range debts {
 		if p.covers[d] = lapsed[d]; lapsed[d] == nil {
-			p.covers[d] = &cover{Debt: d}
+			p.covers[d] = &cover{Debt: d, id: p.newID()}
 		}
 	}
 	for d, c := range lapsed {
@@ -68,14 +71,16 @@ func (p *Payer) Repay(d work.Debt) *work.Pay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c := p.covers[d]
-	if c == nil || len(c.books) == 0 && c.charge == v1.Book_CHARGE_UNSPECIFIED {
+	if c == nil || len(c.books) == 0 && c.kept == nil && c.charge == v1.Book_CHARGE_UNSPECIFIED {
 		return p.issue(d.Account, d.Rerun, d.Price, d.First.Worker, d.First.Job)
 	} else if len(c.books) == 0 {
 		return nil // The ledger may be paying it.
 	}
 	delete(p.covers, d)
 	slice, _ := c.books[0].cut(d.Price, p.random) // It is the whole book.
-	return p.ticket(c.books[0], slice, d.First.Worker, d.First.Job)
+	pay := p.ticket(c.books[0], slice, d.First.Worker, d.First.Job)
+	p.unlodged[len(p.unlodged)-1].pays = c.kept
+	return pay
 }
 
 // PutInArrears implements scheduler.Payer.
@@ -94,19 +99,23 @@ func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Ord
 	for _, c := range p.covers {
 		if len(orders) == maxOrders/2 || p.stopping {
 			break
-		} else if c.inArrears || c.dry() || len(c.books) > 0 && !p.ending(c.books[0]) {
+		} else if c.inArrears || c.dry() || len(c.books) > 0 && (c.kept != nil || !p.ending(c.books[0])) {
 			continue
 		}
-		order := &v1.BuyBooksRequest_Order{
-			Id: p.newID(), Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
-			Pledges: c.pledges(),
-		}
+		order := p.coverOrder(c)
 		if c.charge != v1.Book_CHARGE_UNSPECIFIED && len(c.books) == 0 {
 			order.EarnedBy, order.Charge = c.First.Worker[:], c.charge
 		}
 		covers, orders = append(covers, c), append(orders, order)
 	}
 	return covers, orders
+}
+
+func (p *Payer) coverOrder(c *cover) *v1.BuyBooksRequest_Order {
+	return &v1.BuyBooksRequest_Order{
+		Id: c.id, Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
+		Pledges: c.pledges(),
+	}
 }
 
 // takeCover ends a cover's order. The new book takes the place of one that is near its draw.
@@ -119,9 +128,17 @@ func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
 		c.refusedAt = time.Now()
 		return
 	}
-	p.closePool(&c.pool, true)
-	c.books = append(c.books, p.open(bought, 1, c.Account, sale))
-	p.closePool(&c.pool, p.stopping || p.covers[c.Debt] != c)
+	b := p.open(bought, 1, c.Account, sale)
+	switch {
+	case p.covers[c.Debt] != c || c.kept != nil && len(c.books) > 0:
+		p.close(b)
+	case c.kept != nil:
+		c.books = []*book{b}
+	default:
+		p.closePool(&c.pool, true)
+		c.books, c.id = []*book{b}, p.newID()
+		p.closePool(&c.pool, p.stopping)
+	}
 }
 
 // retryCovers lets the covers of accounts that have changed ask again, so that they come before any new segment.
@@ -135,6 +152,8 @@ func (p *Payer) retryCovers(changed []*v1.Account) {
 
 func (p *Payer) closeCovers(all bool) {
 	for _, c := range p.covers {
-		p.closePool(&c.pool, all)
+		if c.kept == nil {
+			p.closePool(&c.pool, all)
+		}
 	}
 }

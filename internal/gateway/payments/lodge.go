@@ -37,6 +37,8 @@ type stub struct {
 	*ticket.Ticket
 	// A void ticket is neither lodged nor waited for.
 	void bool
+	// pays is set if the ticket is for a debt that is kept.
+	pays *v1.EarnedDebt
 }
 
 // A charge says who bears the part of a ticket that is not void.

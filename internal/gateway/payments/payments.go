@@ -38,17 +38,19 @@ type Ledger interface {
 
 // A Payer implements scheduler.Payer. It is safe for concurrent use, and its unexported methods need the lock.
 type Payer struct {
-	ledger          Ledger
-	incarnation     proof.Key
-	rules           *v1.Rules
-	lowFunds        func(account string, none bool)
-	buying, lodging errand
+	ledger      Ledger
+	incarnation proof.Key
+	rules       *v1.Rules
+	lowFunds    func(account string, none bool)
+
+	buying, lodging, keeping errand
 
 	mu       sync.Mutex
 	random   *rand.Rand
 	round    ticket.Round
 	accounts map[string]*account
 	covers   map[work.Debt]*cover
+	file     debtFile
 	// books holds every book that may yet have voids. unsaid and tallies hold what the ledger has not been told of books and of workers.
 	books   map[ticket.BookID]*book
 	unsaid  map[*book][]*v1.Slice
@@ -76,6 +78,7 @@ func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Sour
 	return &Payer{
 		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,
 		buying: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, lodging: errand{now: make(chan struct{}, 1), ran: make(chan struct{})},
+		keeping: errand{now: make(chan struct{}, 1), ran: make(chan struct{})}, covers: map[work.Debt]*cover{},
 		accounts: map[string]*account{}, books: map[ticket.BookID]*book{}, unsaid: map[*book][]*v1.Slice{}, tallies: map[proof.Key]*v1.Tally{},
 	}
 }
@@ -89,14 +92,24 @@ type errand struct {
 	batches atomic.Int64
 }
 
+func (e *errand) hurry() {
+	select {
+	case e.now <- struct{}{}:
+	default:
+	}
+}
+
 // SetGateways says how many the network has.
 func (p *Payer) SetGateways(count int) {
 	p.lodging.batches.Store(int64(min(count/gatewaysPerBatch, mostBatches)))
 }
 
-// Run buys books and lodges tickets until ctx ends.
+// Run buys books, lodges tickets and keeps debts until ctx ends.
 func (p *Payer) Run(ctx context.Context) {
+	// A disk that hangs must not keep the process from ending.
+	go p.repeat(ctx, &p.keeping, p.writeDebts, "could not write to gateway.dir, so only memory has what this gateway owes its workers", time.Second)
 	var errands sync.WaitGroup
+	errands.Go(func() { p.handOverInherited(ctx) })
 	errands.Go(func() { p.repeat(ctx, &p.buying, p.buy, "the ledger refused to sell books", batchEvery) })
 	p.repeat(ctx, &p.lodging, p.lodge, "the ledger refused to take tickets, so nothing can be listed", time.Second)
 	errands.Wait()
@@ -122,10 +135,7 @@ func (p *Payer) repeat(ctx context.Context, e *errand, run func(context.Context)
 
 // await hurries an errand, and reports whether a run of it ended before ctx did.
 func (p *Payer) await(ctx context.Context, e *errand) bool {
-	select {
-	case e.now <- struct{}{}:
-	default:
-	}
+	e.hurry()
 	ran := e.ran
 	p.unlocked(func() {
 		select {

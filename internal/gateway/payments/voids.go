@@ -51,12 +51,26 @@ func (p *Payer) Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause) 
 func (p *Payer) Voided(t *ticket.Ticket) (pending, stands bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	whole := func(s *v1.Slice) bool { return ticket.Amount(s.Offset) == t.Offset }
-	has := func(v *v1.ReportRequest_Voids) bool {
-		return ticket.BookID(v.Book) == t.Book && slices.ContainsFunc(v.Slices, whole)
+	return p.voidingReport(t) > 0, p.stands(t)
+}
+
+// voidingReport returns the sequence of the report that has a ticket's void, or will. It is 0 once that is answered.
+func (p *Payer) voidingReport(t *ticket.Ticket) uint64 {
+	switch {
+	case slices.ContainsFunc(p.unanswered.GetVoids(), func(v *v1.ReportRequest_Voids) bool { return voidsWhole(v, t) }):
+		return p.reports
+	case voidsWhole(&v1.ReportRequest_Voids{Book: t.Book[:], Slices: p.unsaid[p.books[t.Book]]}, t):
+		return p.reports + 1
 	}
-	return slices.ContainsFunc(p.unsaid[p.books[t.Book]], whole) || slices.ContainsFunc(p.unanswered.GetVoids(), has),
-		slices.ContainsFunc(p.standing, func(l lateVoids) bool { return has(l.ReportRequest_Voids) })
+	return 0
+}
+
+func (p *Payer) stands(t *ticket.Ticket) bool {
+	return slices.ContainsFunc(p.standing, func(l lateVoids) bool { return voidsWhole(l.ReportRequest_Voids, t) })
+}
+
+func voidsWhole(v *v1.ReportRequest_Voids, t *ticket.Ticket) bool {
+	return ticket.BookID(v.Book) == t.Book && slices.ContainsFunc(v.Slices, func(s *v1.Slice) bool { return ticket.Amount(s.Offset) == t.Offset })
 }
 
 // The ledger keeps no losing ticket, so only gateways can tell an operator what it should have expected.
@@ -168,7 +182,7 @@ func (p *Payer) acknowledged(request *v1.ReportRequest, untaken [][]byte) {
 	p.unanswered, p.settled = nil, ticket.Round(cmp.Or(request.Unsettled, math.MaxUint64))
 }
 
-// Close gives back what a stopping gateway has not spent. Without the ledger that cannot be done, and does not hold up the stop.
+// Close gives back what a stopping gateway has not spent, and hands over what it owes. Without the ledger that cannot be done, and does not hold up the stop.
 func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -181,5 +195,5 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	}
 	var err error
 	p.unlocked(func() { err = p.Report(ctx, begin) })
-	return errors.Join(err, p.lodgeAll(ctx))
+	return errors.Join(err, p.lodgeAll(ctx), p.handOver(ctx, p.keptDebts()))
 }

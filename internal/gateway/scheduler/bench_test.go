@@ -113,3 +113,5 @@ func BenchmarkScheduler(b *testing.B) {
 func (*instantWorker) Charge([]*work.Pay, v1.Book_Charge) {}
 
 func (*instantWorker) PutInArrears(work.Debt, v1.Book_Charge) bool { return false }
+
+func (*instantWorker) Keep(work.Debt, v1.Book_Charge) {}

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-// A gateway keeps this many debts to one worker, for this long.
+// A gateway keeps this many debts to one worker that are not earned yet, for this long.
 const maxDebts, debtFor = 256, time.Hour
 
 // A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
@@ -59,7 +59,7 @@ func (p *payroll) payLate(t *task) (stands bool) {
 
 func (p *payroll) owe(t *task, needs int) {
 	first, draw := cmp.Or(t.recalled, t.held()), t.firstDraw()
-	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
+	if p.void(t, v1.Tally_CAUSE_LATE); first != nil && (needs == 0 || t.worker.debts < maxDebts) {
 		t.worker.debts++
 		p.debts = append(p.debts, &debt{t.debt(first), t.worker, t.id, t.billTo(), needs, p.now, draw})
 	}
@@ -100,7 +100,7 @@ func (p *payroll) coverDebts(recallable []*task) {
 // A gateway that stops cannot wait for the ledger's answers.
 func (p *payroll) payDebts(stopping bool) {
 	p.debts = slices.DeleteFunc(p.debts, func(d *debt) bool {
-		over := p.now.Sub(d.since) > debtFor || p.payDebt(d, stopping)
+		over := d.needs > 0 && p.now.Sub(d.since) > debtFor || p.payDebt(d, stopping)
 		if over {
 			d.worker.debts--
 		}
@@ -112,12 +112,19 @@ func (p *payroll) payDebt(d *debt, stopping bool) bool {
 	w := d.worker
 	if w.onTime < d.needs {
 		return false
-	} else if pending, stands := p.payer.Voided(&d.First); stands || pending && !stopping {
-		return stands
+	}
+	pending, stands := p.payer.Voided(&d.First)
+	if stands {
+		return true
 	}
 	w.onTime, d.needs = w.onTime-d.needs, 0 // It is earned for good.
+	if pending && !stopping {
+		p.payer.Keep(d.Debt, d.bill.charge)
+		return false
+	}
 	pay := p.payer.Repay(d.Debt)
 	if pay == nil {
+		p.payer.Keep(d.Debt, d.bill.charge)
 		return p.payer.PutInArrears(d.Debt, d.bill.charge)
 	}
 	if p.addToBill(d.bill, pay); w.state < closing {

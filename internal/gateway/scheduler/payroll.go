@@ -26,6 +26,8 @@ type Payer interface {
 	MayVoid(d work.Debt, draw ticket.Round) bool
 	// Repay is Issue for a debt that is earned.
 	Repay(d work.Debt) *work.Pay
+	// Keep makes an earned debt outlast this gateway. It must stay set aside until it is paid.
+	Keep(d work.Debt, charge v1.Book_Charge)
 	// PutInArrears is for a debt that Repay could not pay, and reports whether the ledger has taken it over. It must stay set aside until then.
 	PutInArrears(d work.Debt, charge v1.Book_Charge) bool
 }

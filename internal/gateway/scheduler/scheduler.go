@@ -168,6 +168,7 @@ func (s *Scheduler) Tick() {
 		}
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(seg *Segment) bool { return seg.stage >= done })
+	s.payroll.payDebts(false)
 	if now.Sub(s.sweptAt) >= time.Second {
 		s.sweptAt = now
 		s.sweep()
@@ -204,7 +205,6 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
 	s.recall()
-	s.payroll.payDebts(false)
 	s.payroll.coverDebts(s.recallable())
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {

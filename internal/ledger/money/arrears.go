@@ -46,7 +46,7 @@ func (s *state) payArrears(a *account) {
 		s.openBook(a, &book{
 			Book: &pb.Book{
 				Id: order.Id, Account: a.Name, Run: run, Prize: order.Least, Draw: s.round + 1, State: pb.Book_STATE_ESCROWED,
-				Rerun: order.Rerun, FromReserve: fromDeposit == 0, Charge: chargeOf(order), ForArrears: true,
+				Rerun: order.Rerun, FromReserve: fromDeposit == 0, ReservePart: order.Least - fromDeposit, Charge: chargeOf(order), ForArrears: true,
 			},
 			winner: &pb.Stub{Book: order.Id, Size: order.Least, Worker: order.EarnedBy},
 		})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
@@ -127,4 +128,34 @@ func TestARepeatedReportGetsItsFirstAnswer(t *testing.T) {
 	}
 	report.Voids[0].Slices[0].Offset = 500
 	require.Len(t, w.must(gateway("g0"), report).(*pb.ReportResponse).TooLate, 2, "other voids under the same sequence are no repeat")
+}
+
+func TestArrearsThatBothBalancesPaidGoBackToBoth(t *testing.T) {
+	for _, cause := range []string{"refunded", "won by a convict"} {
+		w := newWorld(t, fundRules())
+		w.fill(funds)
+		w.addAccount("dry", 40, 200)
+		order := w.lateOrder("dry", 240)
+		if order.Charge = pb.Book_CHARGE_OPEN; cause == "won by a convict" {
+			w.convict("w0")
+		}
+		require.True(t, w.sale("g0", order).InArrears)
+		require.NoError(t, w.m.Restore(w.m.Snapshot()))
+		w.advance(2 * w.rules.HoldRounds)
+		require.Equal(t, []uint64{40, 200}, []uint64{w.account("dry").Deposit, w.account("dry").Reserve}, cause)
+	}
+}
+
+func TestMalformedDebtsAreIgnored(t *testing.T) {
+	w := newWorld(t, fundRules())
+	stranger, shortID, others := w.lateOrder("acme", 240), w.lateOrder("acme", 240), w.lateOrder("acme", 240)
+	stranger.EarnedBy, shortID.Id = key("nobody"), []byte{1}
+	others.Id = w.buy("g0", w.order("acme", 1000, 1000)).ID[:]
+	debts := []*pb.EarnedDebt{{}, {Run: []byte{1}, Order: w.lateOrder("acme", 240)}}
+	for _, order := range []*pb.BuyBooksRequest_Order{stranger, shortID, others, w.lateOrder("nobody", 240), w.lateOrder("acme", 0)} {
+		debts = append(debts, &pb.EarnedDebt{Run: key("g0"), Order: order})
+	}
+	w.must(gateway("g0"), &moneyv1.Lodging{Request: &pb.LodgeRequest{Run: key("g0"), Debts: debts}})
+	w.advance(3)
+	require.Zero(t, w.account("acme").Paid)
 }

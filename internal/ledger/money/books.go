@@ -119,12 +119,20 @@ func (s *state) openBook(a *account, b *book) {
 	s.file(b, b.Draw)
 }
 
-// source returns the funds that a book's prize comes from and goes back to.
+// source returns the funds that a book's prize comes from.
 func (a *account) source(b *book) *uint64 {
 	if b.FromReserve {
 		return &a.Reserve
 	}
 	return &a.Deposit
+}
+
+// reservePart is how much of the prize goes back to the reserve.
+func (b *book) reservePart() uint64 {
+	if b.FromReserve {
+		return b.Prize
+	}
+	return b.ReservePart
 }
 
 // prize is one share of the funds, in whole multiples of least so that a small book has no
@@ -172,7 +180,8 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 
 func (s *state) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
-	*a.source(b) += b.Prize
+	a.Reserve += b.reservePart()
+	a.Deposit += b.Prize - b.reservePart()
 	s.collectDues(a)
 	s.countChange(inLogs5)
 	s.feed.touch(a.Account)

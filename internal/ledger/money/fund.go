@@ -174,10 +174,8 @@ func (s *state) owe(a *account, b *book, approved uint64) {
 	s.fund.Owed += b.Prize
 	a.Unapproved += b.Prize - approved
 	s.fund.Unapproved += b.Prize - approved
-	if b.FromReserve {
-		if a.OwedToReserve += b.Prize; s.since(version7) {
-			a.UnapprovedToReserve += b.Prize - approved
-		}
+	if a.OwedToReserve += b.reservePart(); s.since(version7) {
+		a.UnapprovedToReserve += min(b.reservePart(), b.Prize-approved)
 	}
 	s.repay(a)
 }

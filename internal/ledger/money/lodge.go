@@ -25,8 +25,11 @@ func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
 		return err
 	}
 	all := slices.Concat(r.Stubs, r.Charges, r.Flagged)
-	if len(all) > MaxStubs {
-		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", len(all), MaxStubs)
+	if count := len(all) + len(r.Debts); count > MaxStubs {
+		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", count, MaxStubs)
+	}
+	if len(r.Debts) > 0 && s.format < version7 {
+		return Refuse(Unmet, "the ledger takes no debts until `tombola upgrade finalize`")
 	}
 	for _, stub := range r.Stubs {
 		if err := checkKey("worker", stub.GetWorker()); err != nil {
@@ -72,22 +75,29 @@ func (s *state) missesPoint(b *book, stub *pb.Stub) bool {
 
 func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
 	for _, stub := range l.Request.Stubs {
-		b := s.book(stub.Book)
-		if b == nil || s.workers[proof.Key(stub.Worker)] == nil {
-			continue
-		}
-		s.seal(b.Draw, l.Entropy)
-		switch {
-		case s.loses(b, stub):
-		case b.Draw <= s.round && !s.awaitsRedo() && !b.AwaitsVoids:
-			s.payLodged(b, stub)
-		case b.winner == nil:
-			b.winner = stub
-		}
+		s.lodgeStub(stub, l.Entropy)
+	}
+	for _, debt := range l.Request.Debts {
+		s.takeOverDebt(debt, l.Entropy)
 	}
 	s.charge(l.Request.Flagged, pb.Book_CHARGE_FLAGGED, l.Entropy)
 	s.charge(l.Request.Charges, pb.Book_CHARGE_CHARGED, l.Entropy)
 	return &pb.LodgeResponse{}
+}
+
+func (s *state) lodgeStub(stub *pb.Stub, entropy []byte) {
+	b := s.book(stub.Book)
+	if b == nil || s.workers[proof.Key(stub.Worker)] == nil {
+		return
+	}
+	s.seal(b.Draw, entropy)
+	switch {
+	case s.loses(b, stub):
+	case b.Draw <= s.round && !s.awaitsRedo() && !b.AwaitsVoids:
+		s.payLodged(b, stub)
+	case b.winner == nil:
+		b.winner = stub
+	}
 }
 
 // seal fixes the seed of a round to come, unless that is done. One round's seed tells nothing of another's.

@@ -1,0 +1,121 @@
+package payments
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+// An earned debt that cannot be paid at once is kept in a file, and the gateway's next run hands that to the ledger.
+// From then on only one book can pay it, so neither a stale file nor two runs can pay it twice. See journal/decisions/payments/kept-debts.md.
+
+// A ledger whose upgrade is not final refuses debts, and is asked again after handOverPause.
+const handOverPause = 10 * time.Second
+
+// A debtFile is an encoded v1.LodgeRequest with only debts.
+type debtFile struct {
+	path    string
+	written []byte
+	// inherited holds those of earlier runs, until the ledger has them.
+	inherited []*v1.EarnedDebt
+}
+
+// KeepDebtsIn comes before Run, and takes up what an earlier run left in the file.
+func (p *Payer) KeepDebtsIn(path string) {
+	var kept v1.LodgeRequest
+	data, err := os.ReadFile(path)
+	if err = errors.Join(err, proto.Unmarshal(data, &kept)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Error("could not read what an earlier run owed its workers", "file", path, "error", err)
+		kept.Debts = nil
+	}
+	p.file = debtFile{path, data, kept.Debts}
+}
+
+// Keep implements scheduler.Payer.
+func (p *Payer) Keep(d work.Debt, charge v1.Book_Charge) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.covers[d] == nil {
+		p.covers[d] = &cover{Debt: d, id: p.newID()}
+	}
+	c := p.covers[d]
+	if charge == v1.Book_CHARGE_UNSPECIFIED {
+		charge = v1.Book_CHARGE_OPEN // As for any job whose gateway dies before its bill.
+	}
+	if c.kept != nil && c.kept.Order.Charge == charge {
+		return
+	}
+	if len(c.books) > 0 {
+		c.id = c.books[0].ID[:]
+	}
+	order := p.coverOrder(c)
+	order.EarnedBy, order.Charge, order.Pledges = c.First.Worker[:], charge, nil
+	c.kept = &v1.EarnedDebt{Run: p.incarnation[:], Order: order, Round: uint64(p.round), VoidingReport: p.voidingReport(&c.First), VoidBook: c.First.Book[:]}
+	p.keeping.hurry()
+}
+
+// keptDebts returns all that the ledger may not have yet.
+func (p *Payer) keptDebts() []*v1.EarnedDebt {
+	debts := slices.Clone(p.file.inherited)
+	for _, c := range p.covers {
+		if c.kept != nil && !c.inArrears && !p.stands(&c.First) {
+			debts = append(debts, c.kept)
+		}
+	}
+	for _, s := range p.unlodged {
+		if s.pays != nil {
+			debts = append(debts, s.pays)
+		}
+	}
+	slices.SortFunc(debts, func(a, b *v1.EarnedDebt) int { return bytes.Compare(a.GetOrder().GetId(), b.GetOrder().GetId()) })
+	return debts
+}
+
+func (p *Payer) writeDebts(context.Context) (err error) {
+	data, _ := proto.Marshal(&v1.LodgeRequest{Debts: p.keptDebts()}) // Bytes always encode.
+	if p.file.path == "" || bytes.Equal(data, p.file.written) {
+		return nil
+	}
+	if p.unlocked(func() { err = durable.WriteFile(p.file.path, data, 0o600) }); err == nil {
+		p.file.written = data
+	}
+	return err
+}
+
+// handOverInherited takes the lock itself.
+func (p *Payer) handOverInherited(ctx context.Context) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for ctx.Err() == nil {
+		err := p.handOver(ctx, p.file.inherited)
+		if err == nil {
+			p.file.inherited = nil
+			return
+		}
+		slog.Warn("the ledger has yet to take what an earlier run owed its workers", "error", err)
+		p.unlocked(func() { pace.Sleep(ctx, handOverPause) })
+	}
+}
+
+// handOver has the ledger pay debts, unless they are paid.
+func (p *Payer) handOver(ctx context.Context, debts []*v1.EarnedDebt) (err error) {
+	for some := range slices.Chunk(debts, money.MaxStubs) {
+		if p.unlocked(func() { _, err = p.ledger.Lodge(ctx, &v1.LodgeRequest{Run: p.incarnation[:], Debts: some}) }); err != nil {
+			break
+		}
+	}
+	return err
+}
