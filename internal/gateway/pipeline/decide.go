@@ -92,6 +92,9 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendi
 		return offer
 	}
 	t.times.Lodged, offer.Price = time.Now(), price(renditions)
+	if !t.delegated {
+		offer.UnstatedMs = t.source.Expect.UnstatedMs()
+	}
 	sealed := p.seal(t, renditions)
 	listing := playlist.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
 	listing.Renditions = make([]playlist.Rendition, len(renditions))

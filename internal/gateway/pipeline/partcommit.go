@@ -149,6 +149,7 @@ func (t *transcoding) ticketsOf(outputs []*scheduler.Output) []proof.Hash {
 func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, sealed *sealedPart, outputs []*scheduler.Output) error {
 	part := outputs[0].Part
 	offer := &playlink.PartOffer{Part: sealed.Part, Checked: t.Resent, Input: playlist.PartInput{Bytes: uint32(len(part.Expect.Data)), Hash: part.Input().Hash}}
+	offer.Price = price(sealed.made)
 	for _, r := range sealed.made {
 		offer.Input.Engines = append(offer.Input.Engines, r.engine)
 	}

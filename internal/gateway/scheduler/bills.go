@@ -69,13 +69,16 @@ func (p *payroll) addToBill(b *bill, earned ...*work.Pay) {
 	}
 }
 
-// price is that of an accepted job's ticket. A referee has none, so its output has the price of a worker's that it checked, or else of the default rate.
-func (j *job) price() ticket.Amount {
-	rate := min(ticket.DefaultRate, j.seg.RateCap)
-	if !j.accepted.worker.Referee {
-		rate = j.accepted.rate
-	} else if i := slices.IndexFunc(j.tasks, func(t *task) bool { return t.pay != nil }); i >= 0 {
-		rate = j.tasks[i].rate
+// price is that of an accepted job's ticket.
+func (j *job) price() ticket.Amount { return j.seg.final().Price(j.accepted.usageRate(), j.profile) }
+
+// usageRate is that of a task's ticket. A referee has none, so its output has the rate of a worker that it checked, or else the default.
+func (t *task) usageRate() ticket.Rate {
+	if !t.worker.Referee {
+		return t.rate
 	}
-	return j.seg.final().Price(rate, j.profile)
+	if i := slices.IndexFunc(t.job.tasks, func(o *task) bool { return o.pay != nil }); i >= 0 {
+		return t.job.tasks[i].rate
+	}
+	return min(ticket.DefaultRate, t.seg.RateCap)
 }

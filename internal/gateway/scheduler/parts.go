@@ -96,6 +96,7 @@ func (s *Scheduler) PartDelivered(w *Worker, id work.TaskID, out *Output) {
 	if t == nil || int(out.Part.Index) != len(t.parts) { // A task whose output overran has been replaced.
 		return
 	}
+	out.Price = t.seg.dispatched().Lasting(validate.PartEndMs(int(out.Part.Index))).Price(t.usageRate(), t.job.profile)
 	if t.parts = append(t.parts, out); len(t.parts) == 1 {
 		t.job.addPartMaker(t)
 	}

@@ -27,7 +27,7 @@ type Output struct {
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
 	Missing bool
-	// Price is set once its segment is done. It is that of its job's ticket.
+	// Price is set once its segment is done. It is that of its job's ticket. A part has that of its job up to its own end.
 	Price ticket.Amount
 	// Offset is how much of its link's stream had been read before the read that brought the receipt.
 	Offset uint64

@@ -14,6 +14,8 @@ type PartOffer struct {
 	Part    playlist.Part
 	Input   playlist.PartInput
 	Checked bool
+	// Price is of its renditions, from the segment's start to the part's end.
+	Price uint64
 	// Expires is when the part gets playlist.ErrStale if the leader has not yet proposed it.
 	Expires time.Time
 }
@@ -24,6 +26,7 @@ func (cl *Claim) AddPart(ctx context.Context, offer *PartOffer) error {
 	seg.Discontinuity = cl.header.Discontinuity
 	add := &pb.AddPart{
 		Segment: seg, Part: offer.Part.Proto(), Input: offer.Input.Proto(), Checked: offer.Checked, Expires: cl.client.reading(offer.Expires).Ms,
+		Price: offer.Price,
 	}
 	result, err := cl.client.call(ctx, &pb.Command{Channel: cl.header.Channel, Clock: cl.client.clock, Op: &pb.Command_AddPart{AddPart: add}})
 	if known := cl.Committed().Parts; err == nil && len(known) == offer.Part.Index {

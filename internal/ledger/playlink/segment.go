@@ -280,6 +280,7 @@ type Offer struct {
 	Until             playlist.Time
 	Checked, Refereed bool
 	Price             uint64
+	UnstatedMs        uint32
 	PartsSeen         int
 	Parts             []playlist.Part
 	// Expires, if set, is when the listing gets playlist.ErrStale if the leader has not yet proposed it.
@@ -298,6 +299,7 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 	decide := &pb.Decide{
 		Segment: open.GetOpen().Segment, Sole: open.GetOpen().Sole, Listing: offer.Listing.Proto(), Until: uint64(offer.Until), Price: offer.Price,
 		Checked: offer.Checked, Refereed: offer.Refereed, PartsSeen: uint32(offer.PartsSeen), Parts: playlist.PartsProto(offer.Parts),
+		UnstatedMs: offer.UnstatedMs,
 	}
 	if !offer.Expires.IsZero() {
 		decide.Expires = cl.client.reading(offer.Expires).Ms

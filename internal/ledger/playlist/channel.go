@@ -90,6 +90,8 @@ type slot struct {
 	// committed has its parts, of which the window has the first partsShown. No part is changed in place.
 	committed  CommittedParts
 	partsShown int
+	// partsUsage has the hour and the price of the last, and no time.
+	partsUsage Usage
 	old        oldSlot
 }
 

@@ -244,7 +244,7 @@ func (m *Machine) runOnSegment(ch *channel, hour uint32, cmd *pb.Command, seg *s
 	case *pb.Command_Abort:
 		return ch.abort(now, seg)
 	case *pb.Command_AddPart:
-		return ch.addPart(seg, op.AddPart)
+		return ch.addPart(hour, seg, op.AddPart, m.version)
 	case *pb.Command_Note:
 		r = ch.note(now, seg)
 	case *pb.Command_Decide:

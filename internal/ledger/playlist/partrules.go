@@ -41,7 +41,7 @@ func validLastParts(m *pb.Decide) bool {
 }
 
 // addPart runs AddPart.
-func (ch *channel) addPart(seg *segment, cmd *pb.AddPart) Result {
+func (ch *channel) addPart(hour uint32, seg *segment, cmd *pb.AddPart, version uint32) Result {
 	s, gateway, part := ch.slot(seg.Position), seg.Ingested.Clock, partOf(cmd.Part)
 	switch {
 	case s == nil || s.decided:
@@ -61,6 +61,9 @@ func (ch *channel) addPart(seg *segment, cmd *pb.AddPart) Result {
 	}
 	s.committed = CommittedParts{append(s.committed.Parts, part), partInputOf(cmd.Input)}
 	s.entry.Discontinuity = s.entry.Discontinuity || seg.Discontinuity
+	if version >= version7 {
+		s.partsUsage = Usage{Hour: hour, Price: cmd.Price}
+	}
 	return Result{}
 }
 
@@ -118,6 +121,9 @@ func (s *slot) partMs(p *Part) uint32 {
 func (ch *channel) showLastParts(s *slot, version uint32) {
 	if len(s.committed.Parts) == 0 || s.entry.Gap() && s.partsShown == 0 {
 		return
+	}
+	if s.entry.Gap() { // Viewers have had those parts.
+		ch.usage.add(Usage{s.partsUsage.Hour, uint64(partStartMs(len(s.committed.Parts))), s.partsUsage.Price})
 	}
 	lacks := func(index int) bool { return partStartMs(index)+shortestGapMs < s.entry.DurationMs }
 	parts := slices.Clip(s.committed.Parts)

@@ -42,6 +42,9 @@ func (m *Machine) decide(ch *channel, hour uint32, seg *segment, cmd *pb.Decide)
 		m.sumUnseen(ch, listing)
 		return r
 	}
+	unstated := Usage{Hour: hour, Ms: uint64(cmd.UnstatedMs)}
+	ch.usage.add(unstated)
+	listing.include(unstated)
 	ch.unseen.forget(func(l unseenListing) bool { return l.position < ch.shown.next() })
 	if seg.Position > ch.shown.next() {
 		ch.unseen.listings = append(slices.Clip(ch.unseen.listings), listing)

@@ -39,3 +39,27 @@ func TestEachListedPositionIsCountedOnce(t *testing.T) {
 	require.Len(t, hours(), 1+KeptHours+1)
 	require.Equal(t, Usage{0, 6000, 1500}, hours()[0])
 }
+
+func TestShownPartsCountOnceWhetherOrNotTheirSegmentIsListed(t *testing.T) {
+	for end, want := range map[string]Usage{"listed": {7, 2000, 600}, "overdue": {7, 1000, 300}, "aborted": {7, 1000, 300}} {
+		l := newLeader()
+		l.apply(newStart("news", "nonce"), l.aboutHeader("lease", 1))
+		for index := range 3 {
+			cmd, part := l.aboutHeader("lease", 1), Part{Index: index, Renditions: []PartRendition{{Name: "240p"}}}
+			add := &pb.AddPart{Segment: SegmentOf(cmd), Part: part.Proto(), Input: &pb.PartInput{Engines: []string{"engine"}}, Price: 100 * uint64(index+1)}
+			cmd.Op = &pb.Command_AddPart{AddPart: add}
+			l.commit(&pb.Batch{Hour: 7, Commands: []*pb.Command{cmd, cmd}})
+		}
+		switch l.restart(t); end {
+		case "listed":
+			cmd := decideOf(l.openOf("news", 1, 0, "source", 1, 0), listingBy("gateway-1"), l.machine.Now()+30_000)
+			cmd.GetDecide().Price, cmd.GetDecide().PartsSeen = 600, 3
+			l.commit(&pb.Batch{Hour: 7, Commands: []*pb.Command{cmd}})
+		case "aborted":
+			l.apply(l.aboutHeader("abort", 1))
+		}
+		l.wait(20_000)
+		_, history := l.machine.Describe("news")
+		require.Equal(t, []Usage{want}, history.ByHour(), end)
+	}
+}

@@ -92,6 +92,22 @@ func (e *Expectation) keep(src *proof.Source) error {
 	return err
 }
 
+// UnstatedMs is how much longer the source lasts than it says, if its last frame begins after the stated end. Sound counts only where there is no picture.
+func (e *Expectation) UnstatedMs() uint32 {
+	times := e.Times
+	if len(times) == 0 {
+		for _, unit := range e.Info.Audio.Units {
+			times = append(times, unit.PTS)
+		}
+	}
+	count, stated := int64(len(times)), int64(e.Source.DurationMs)*mpegts.TicksPerMs
+	if count < 2 || times[count-1].Sub(times[0]) <= stated {
+		return 0
+	}
+	lasts := min(times[count-1].Sub(times[0])*count/(count-1), (proof.MaxDurationMs+OverrunMs)*mpegts.TicksPerMs)
+	return uint32((lasts - stated) / mpegts.TicksPerMs)
+}
+
 // Span returns the ms from the first to the last of some frames, which are in display order.
 // It refuses frames that run too far past the time that they are said to cover, since an encoder spends its bits by their timestamps.
 func Span(units []mpegts.AccessUnit, frames []int, statedMs uint32) (uint32, error) {

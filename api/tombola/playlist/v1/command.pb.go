@@ -852,8 +852,10 @@ type Decide struct {
 	// The leader's word that it had expired when the batch was made.
 	Stale bool `protobuf:"varint,10,opt,name=stale" json:"stale,omitempty"`
 	// How many committed parts the gateway knows of, and the rest. With no more, the rest are gaps.
-	PartsSeen     uint32  `protobuf:"varint,11,opt,name=parts_seen,json=partsSeen" json:"parts_seen,omitempty"`
-	Parts         []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
+	PartsSeen uint32  `protobuf:"varint,11,opt,name=parts_seen,json=partsSeen" json:"parts_seen,omitempty"`
+	Parts     []*Part `protobuf:"bytes,12,rep,name=parts" json:"parts,omitempty"`
+	// How much longer the media lasts than its publisher has said. Usage counts that from version 7.
+	UnstatedMs    uint32 `protobuf:"varint,13,opt,name=unstated_ms,json=unstatedMs" json:"unstated_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -965,6 +967,13 @@ func (x *Decide) GetParts() []*Part {
 	return nil
 }
 
+func (x *Decide) GetUnstatedMs() uint32 {
+	if x != nil {
+		return x.UnstatedMs
+	}
+	return 0
+}
+
 // AddPart commits the next part of a segment that is undecided. Only the position's holder may, and a Decide brings the last.
 type AddPart struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -972,9 +981,11 @@ type AddPart struct {
 	Part    *Part                  `protobuf:"bytes,2,opt,name=part" json:"part,omitempty"`
 	Input   *PartInput             `protobuf:"bytes,3,opt,name=input" json:"input,omitempty"`
 	// These mean what they do in a Decide.
-	Checked       bool  `protobuf:"varint,4,opt,name=checked" json:"checked,omitempty"`
-	Expires       int64 `protobuf:"zigzag64,5,opt,name=expires" json:"expires,omitempty"`
-	Stale         bool  `protobuf:"varint,6,opt,name=stale" json:"stale,omitempty"`
+	Checked bool  `protobuf:"varint,4,opt,name=checked" json:"checked,omitempty"`
+	Expires int64 `protobuf:"zigzag64,5,opt,name=expires" json:"expires,omitempty"`
+	Stale   bool  `protobuf:"varint,6,opt,name=stale" json:"stale,omitempty"`
+	// Of the renditions up to this part's end. From version 7, usage counts that if the parts are shown and the segment is not listed.
+	Price         uint64 `protobuf:"varint,7,opt,name=price" json:"price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1060,13 @@ func (x *AddPart) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *AddPart) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
 }
 
 // Withdraw says that a referee has found renditions or parts of a position wrong, though they may have been shown.
@@ -2358,7 +2376,7 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"R\n" +
 	"\x04Open\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
-	"\x04sole\x18\x02 \x01(\bR\x04sole\"\xee\x02\n" +
+	"\x04sole\x18\x02 \x01(\bR\x04sole\"\x8f\x03\n" +
 	"\x06Decide\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12\x12\n" +
 	"\x04sole\x18\x02 \x01(\bR\x04sole\x126\n" +
@@ -2372,14 +2390,17 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	" \x01(\bR\x05stale\x12\x1d\n" +
 	"\n" +
 	"parts_seen\x18\v \x01(\rR\tpartsSeen\x12/\n" +
-	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\"\xf0\x01\n" +
+	"\x05parts\x18\f \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1f\n" +
+	"\vunstated_ms\x18\r \x01(\rR\n" +
+	"unstatedMs\"\x86\x02\n" +
 	"\aAddPart\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\x12-\n" +
 	"\x04part\x18\x02 \x01(\v2\x19.tombola.playlist.v1.PartR\x04part\x124\n" +
 	"\x05input\x18\x03 \x01(\v2\x1e.tombola.playlist.v1.PartInputR\x05input\x12\x18\n" +
 	"\achecked\x18\x04 \x01(\bR\achecked\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x12R\aexpires\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05stale\"r\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x14\n" +
+	"\x05price\x18\a \x01(\x04R\x05price\"r\n" +
 	"\bWithdraw\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +

@@ -618,9 +618,12 @@ type Slot struct {
 	Exposed        bool                   `protobuf:"varint,12,opt,name=exposed" json:"exposed,omitempty"`
 	Disputer       uint64                 `protobuf:"fixed64,13,opt,name=disputer" json:"disputer,omitempty"`
 	// It has no file.
-	Binding       *UploadPart     `protobuf:"bytes,14,opt,name=binding" json:"binding,omitempty"`
-	Committed     *CommittedParts `protobuf:"bytes,15,opt,name=committed" json:"committed,omitempty"`
-	PartsShown    uint32          `protobuf:"varint,16,opt,name=parts_shown,json=partsShown" json:"parts_shown,omitempty"`
+	Binding    *UploadPart     `protobuf:"bytes,14,opt,name=binding" json:"binding,omitempty"`
+	Committed  *CommittedParts `protobuf:"bytes,15,opt,name=committed" json:"committed,omitempty"`
+	PartsShown uint32          `protobuf:"varint,16,opt,name=parts_shown,json=partsShown" json:"parts_shown,omitempty"`
+	// The hour and the price of the last AddPart, from version 7.
+	PartsHour     uint32 `protobuf:"varint,17,opt,name=parts_hour,json=partsHour" json:"parts_hour,omitempty"`
+	PartsPrice    uint64 `protobuf:"varint,18,opt,name=parts_price,json=partsPrice" json:"parts_price,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +766,20 @@ func (x *Slot) GetCommitted() *CommittedParts {
 func (x *Slot) GetPartsShown() uint32 {
 	if x != nil {
 		return x.PartsShown
+	}
+	return 0
+}
+
+func (x *Slot) GetPartsHour() uint32 {
+	if x != nil {
+		return x.PartsHour
+	}
+	return 0
+}
+
+func (x *Slot) GetPartsPrice() uint64 {
+	if x != nil {
+		return x.PartsPrice
 	}
 	return 0
 }
@@ -1114,7 +1131,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\x05price\x18\x03 \x01(\x04R\x05price\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12<\n" +
-	"\blistings\x18\x06 \x03(\v2 .tombola.playlist.v1.UnseenUsageR\blistings\"\xdd\x04\n" +
+	"\blistings\x18\x06 \x03(\v2 .tombola.playlist.v1.UnseenUsageR\blistings\"\x9d\x05\n" +
 	"\x04Slot\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.tombola.playlist.v1.EntryR\x05entry\x12\x18\n" +
 	"\adecided\x18\x02 \x01(\bR\adecided\x12\x16\n" +
@@ -1134,7 +1151,11 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\abinding\x18\x0e \x01(\v2\x1f.tombola.playlist.v1.UploadPartR\abinding\x12A\n" +
 	"\tcommitted\x18\x0f \x01(\v2#.tombola.playlist.v1.CommittedPartsR\tcommitted\x12\x1f\n" +
 	"\vparts_shown\x18\x10 \x01(\rR\n" +
-	"partsShown\"s\n" +
+	"partsShown\x12\x1d\n" +
+	"\n" +
+	"parts_hour\x18\x11 \x01(\rR\tpartsHour\x12\x1f\n" +
+	"\vparts_price\x18\x12 \x01(\x04R\n" +
+	"partsPrice\"s\n" +
 	"\x05Debut\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
