@@ -85,6 +85,7 @@ func (a *audit) inspect(e *record.Inspection) {
 	a.checkPayouts(e)
 	a.checkBalances(e)
 	a.checkRefunds(e)
+	a.checkArrears(e)
 	a.passBooksOn(e)
 }
 

@@ -49,6 +49,7 @@ func Run(dir string) (_ *Result, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("audit %s: %w", dir, err)
 	}
+	a.checkDebts()
 	a.checkFunding()
 	a.checkBans()
 	return a.result(), nil

@@ -31,6 +31,8 @@ type book struct {
 	voids []*tombolav1.Slice
 	// awaitedUntil is the round after the last in which it was seen waiting for its gateway's voids.
 	awaitedUntil ticket.Round
+	// paysFor is the void ticket of the result that it has paid, if no worker read its own.
+	paysFor *issued
 }
 
 // issued is a ticket as its worker got it.
@@ -71,17 +73,20 @@ func (a *audit) checkBooks(dir string) error {
 	})
 	external := a.run.ExternalAccounts()
 	for _, b := range books {
-		if external[b.last.GetAccount()] {
-			continue
+		if !external[b.last.GetAccount()] && !b.awaitsDebts() {
+			b.check()
 		}
-		b.checkTickets()
-		b.checkRedemptions()
-		b.checkVoids()
-		b.checkUnearned()
-		b.checkWait()
-		b.checkWinner()
 	}
 	return err
+}
+
+func (b *book) check() {
+	b.checkTickets()
+	b.checkRedemptions()
+	b.checkVoids()
+	b.checkUnearned()
+	b.checkWait()
+	b.checkWinner()
 }
 
 func (b *book) String() string { return fmt.Sprintf("book %.8s", b.id.String()) }
@@ -254,11 +259,11 @@ func (b *book) checkWinner() {
 		}
 		if b.breaks(paidToWinner, wrong) {
 			b.report(paidToWinner, "%s drew %d in round %d, and paid offset %d to %.4x in round %d", b, point, b.last.Draw, p.GetOffset(), p.GetWorker(), p.GetRound())
-		} else if winner == nil && !b.sampled() {
+		} else if winner == nil && b.paysFor == nil && !b.sampled() {
 			b.checkUnread()
 		}
 		if winner != nil || !b.sampled() {
-			b.checkCharge(winner)
+			b.checkCharge(cmp.Or(winner, b.paysFor))
 		}
 		void := slices.ContainsFunc(b.voids, func(v *tombolav1.Slice) bool { return v.Offset <= uint64(point) && uint64(point) < v.Offset+v.Size })
 		convicted, guilty := b.ledger.convicted[string(p.GetWorker())]

@@ -44,6 +44,7 @@ type audit struct {
 	// quickest is, by rendition, the least time that any right result of an honest worker took.
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
+	debts    debts
 	mishaps  map[segmentKey][]*record.Mishap
 	// vanished is by channel. These mishaps have no Segment.
 	vanished map[uint32][]*record.Mishap
@@ -66,6 +67,7 @@ func newAudit(run *record.Run) *audit {
 		disconnects: map[link][]record.Time{}, linkStalls: map[link][]span{}, covered: map[record.TaskKey]bool{},
 		doubts: map[record.TaskKey]allowance{}, uses: map[record.TaskKey]use{}, quickest: map[uint8]time.Duration{},
 		takeovers: map[record.TaskKey]*takeover{},
+		debts:     debts{paid: map[debtKey]bool{}, byTicket: map[record.TaskKey]*debt{}},
 	}
 	for i, w := range run.Workers {
 		a.workers[w.Key], a.isWorker[w.Name] = uint32(i), !w.Referee

@@ -29,6 +29,7 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 	if c.run.Workers[r.Worker].Referee {
 		return
 	}
+	c.noteDebt(s, r)
 	if excess := r.excess; excess != nil {
 		excess.Serial ^= excessBit
 		c.byBook.write(bookKey(excess.Book.ID), excess)
@@ -149,28 +150,31 @@ func (b *book) checkVoids() {
 	}
 }
 
-// checkUnearned judges the tasks that had no result, once the draw has closed the book to voids. It needs all
-// of the voids, or else the ticket to have won.
-func (b *book) checkUnearned() {
+// standing reports whether a ticket stands, once the draw has closed the book to voids. To know that takes all of the voids, or else the ticket to have won.
+func (b *book) standing(t *issued) (stands, known bool) {
 	point, drawn := b.point()
 	if !drawn || b.last.AwaitsVoids {
-		return
+		return false, false
 	}
 	var caught uint64
 	for _, v := range b.voids {
 		caught += v.Size
 	}
-	draw := b.seeds[ticket.Round(b.last.Draw)].At
+	_, void := b.voided(t)
+	whole, won := caught == b.last.VoidTotal, t.Slice.Covers(point)
+	return whole && !void || won && b.last.State == tombolav1.Book_STATE_PAID, whole || won
+}
+
+// checkUnearned judges the tasks that had no result.
+func (b *book) checkUnearned() {
 	for _, t := range b.tickets {
-		won := t.Slice.Covers(point)
-		if t.declined == nil || caught != b.last.VoidTotal && !won {
+		if t.declined == nil {
 			continue
 		}
-		_, void := b.voided(t)
-		stands := caught == b.last.VoidTotal && !void || won && b.last.State == tombolav1.Book_STATE_PAID
-		if !b.breaks(unearnedVoid, stands) {
+		if stands, known := b.standing(t); !known || !b.breaks(unearnedVoid, stands) {
 			continue
 		}
+		draw := b.seeds[ticket.Round(b.last.Draw)].At
 		// A task that was held up may be read even after its draw.
 		answered := min(max(t.At+taskLife, t.declined.At), t.At+arrival+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
 		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {

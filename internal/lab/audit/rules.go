@@ -49,6 +49,7 @@ const (
 	honestFree
 	earnedStands
 	earnedPaid
+	arrearsPaid
 	closedForPay
 	fetchable
 	partFetchable
@@ -61,6 +62,7 @@ const (
 	chargedForCause
 	listingCharged
 	refundedOnce
+	arrearsEarned
 	allRecorded
 	recordedAsListed
 	recordedInOrder
@@ -109,6 +111,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	honestFree:        {"P8", "no honest worker is convicted"},
 	earnedStands:      {"P8", "an earned ticket is not void"},
 	earnedPaid:        {"P8", "an earned ticket that wins is paid"},
+	arrearsPaid:       {"P8", "arrears are paid from their account's next money"},
 	closedForPay:      {"P8", "a source with no good trailer is closed, so that its workers can be paid"},
 	fetchable:         {"P9", "a listed segment and its proof can be fetched"},
 	partFetchable:     {"P9", "a listed part can be fetched"},
@@ -121,6 +124,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	chargedForCause:   {"P10", "an account bears a prize only for a listed job, or for its own sender's waste"},
 	listingCharged:    {"P10", "the fund bears no prize for a listed job"},
 	refundedOnce:      {"P10", "every other prize is repaid or owed, once"},
+	arrearsEarned:     {"P10", "arrears are for late results that have no other pay, each once"},
 	allRecorded:       {"P11", "every listed segment reaches a recording"},
 	recordedAsListed:  {"P11", "a recording has the bytes, gaps and times that were listed"},
 	recordedInOrder:   {"P11", "recordings have each position once, in order"},
