@@ -7,3 +7,4 @@ import (
 
 func (freePayer) PutInArrears(work.Debt, v1.Book_Charge) bool { return false }
 func (freePayer) Charge([]*work.Pay, v1.Book_Charge)          {}
+func (freePayer) Keep(work.Debt, v1.Book_Charge)              {}
