@@ -13,6 +13,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/restore"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/raft"
 )
@@ -112,11 +113,18 @@ func Create(dir, self string, members []raft.Member, network *identity.Network, 
 }
 
 // Restore is like Create, but the network carries on from a backup, with withdrawals held.
-func Restore(dir, self string, members []raft.Member, backup []byte) error {
+func Restore(dir, self string, members []raft.Member, file []byte) error {
+	restored, err := restore.Unpack(file)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	return raft.Restore(logDir(dir), self, members, backup, money.RestoreCommand(backup))
+	if err := raft.Restore(logDir(dir), self, members, restored.Backup, money.RestoreCommand(restored.Backup)); err != nil {
+		return err
+	}
+	return restoreExhibits(dir, restored)
 }
 
 func foundingRules(dir string) (*pb.Rules, error) {

@@ -89,6 +89,9 @@ func (s *service) KeepEvidence(ctx context.Context, e *pb.Evidence) (*pb.KeepEvi
 	if err := client.CheckEvidence(s.network.Key, c, e); err != nil {
 		return nil, money.Refuse(money.Invalid, "%v", err)
 	}
+	if peerOf(ctx).Role == proof.RoleReferee { // It is about to delete its own copy.
+		defer s.awaitExhibits(ctx)
+	}
 	f := &s.evidence
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -100,12 +103,16 @@ func (s *service) KeepEvidence(ctx context.Context, e *pb.Evidence) (*pb.KeepEvi
 	if used+size > maxEvidenceBytes || !s.spares(size) {
 		return nil, money.Refuse(money.Full, "this node keeps at most %d MiB of evidence, and only while as much of its disk is free", maxEvidenceBytes>>20)
 	}
+	return &pb.KeepEvidenceResponse{}, f.write(e)
+}
+
+func (f *evidenceFolder) write(e *pb.Evidence) (err error) {
 	for name, part := range parts(e) {
 		if data, _ := proto.Marshal(part); len(data) > 0 { // Bytes always encode.
-			err = errors.Join(err, durable.WriteFile(f.path(c.Id, name), data, 0o600))
+			err = errors.Join(err, durable.WriteFile(f.path(e.Conviction, name), data, 0o600))
 		}
 	}
-	return &pb.KeepEvidenceResponse{}, err
+	return err
 }
 
 // spares reports whether the disk has room for that much evidence.

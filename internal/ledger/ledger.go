@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -66,8 +65,7 @@ func run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.listen: %w", err)
 	}
 	defer listener.Close()
-	evidenceDir := filepath.Join(cfg.Dir, "evidence")
-	if err := errors.Join(os.MkdirAll(logDir(cfg.Dir), 0o700), os.MkdirAll(evidenceDir, 0o700)); err != nil {
+	if err := errors.Join(os.MkdirAll(logDir(cfg.Dir), 0o700), os.MkdirAll(evidenceDir(cfg.Dir), 0o700)); err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
@@ -82,7 +80,7 @@ func run(ctx context.Context, cfg Config) error {
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}
-	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, s.spares)
+	disputes, err := docket.OpenStore(disputesDir(cfg.Dir), network.Key, s.spares)
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
@@ -95,7 +93,8 @@ func run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	playlists.Attach(node)
-	s.node, s.evidence.dir, s.docket = node, evidenceDir, disputes
+	s.node, s.evidence.dir, s.docket = node, evidenceDir(cfg.Dir), disputes
+	s.exhibitsDue = make(chan chan struct{})
 	s.edits.paidUntil = map[string]time.Time{}
 	s.roster = roster.New()
 	s.leader, s.revocations.List = client.New(network, id), s.listRevokedAtLeader
@@ -130,13 +129,17 @@ func run(ctx context.Context, cfg Config) error {
 		return nil
 	})
 	go s.watchEvidence(ctx)
+	tasks.Go(func() error {
+		s.runExhibits(ctx)
+		return nil
+	})
 	go s.forgetChannels(ctx)
 	s.trimFeeds()
 	go pace.Repeat(ctx, roster.CallEvery, s.trimFeeds)
 	peers := client.New(network, id)
 	go s.copyEvidence(ctx, peers)
 	go disputes.Copy(ctx, docket.Nodes{Addresses: s.peers, Client: peers.Dockets()})
-	go disputes.Run(ctx)
+	go disputes.Run(ctx, machine.EngineRetired)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), s.withKeyCheck(playlists.InspectProtocol()))

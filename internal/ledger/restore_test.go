@@ -16,7 +16,6 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/cli"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -196,9 +195,6 @@ func TestAReplaysOutcomeThatIsLoadedASecondTimeStartsPaused(t *testing.T) {
 // Open disputes lie beside the evidence, and are lost with it.
 func TestARestoreKeepsTheEvidenceOfAHeldBond(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "the evidence is lost") {
-		return
-	}
 	n := newNetwork(t)
 	c, evidence := n.convictOf(1, []byte("source"))
 	require.NoError(t, n.referee.Deposit(n.ctx, evidence))

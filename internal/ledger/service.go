@@ -27,14 +27,16 @@ type service struct {
 	// dir is the node's folder.
 	dir string
 
-	name        string
-	network     *identity.Network
-	secret      *proof.Signer
-	node        *raft.Node
-	machine     *money.Machine
-	playlists   *playlink.Server
-	roster      *roster.Roster
-	evidence    evidenceFolder
+	name      string
+	network   *identity.Network
+	secret    *proof.Signer
+	node      *raft.Node
+	machine   *money.Machine
+	playlists *playlink.Server
+	roster    *roster.Roster
+	evidence  evidenceFolder
+	// exhibitsDue takes a channel, which is closed once the archive has been brought up to date.
+	exhibitsDue chan chan struct{}
 	docket      *docket.Store
 	archive     *archive.Writer
 	bars        *bars

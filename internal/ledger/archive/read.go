@@ -75,6 +75,7 @@ const (
 	Own
 	Renamed
 	OfAnotherNetwork
+	Exhibit
 )
 
 // KindOf takes a draft for Unrelated.
@@ -86,6 +87,10 @@ func (k Key) KindOf(name string) Kind {
 		return Own
 	case ok:
 		return OfAnotherNetwork
+	case strings.HasPrefix(name, k.network+"-") && strings.HasSuffix(name, exhibitSuffix):
+		return Exhibit
+	case strings.HasSuffix(name, exhibitSuffix+draftSuffix):
+		return Unrelated
 	case strings.Contains(strings.ToLower(name), k.network+"-"):
 		return Renamed
 	}

@@ -564,7 +564,7 @@ func TestANodeWithNoRoomFetchesEvidenceOnce(t *testing.T) {
 		full.fits = func(uint64) bool { return false }
 		receipt, evidence := signed("wrong")
 		require.NoError(t, roomy.start(t).file(&pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}, time.Now()))
-		go roomy.store.Load().Run(t.Context())
+		go roomy.store.Load().Run(t.Context(), func(string) bool { return false })
 		go full.Copy(t.Context(), nodesOf(func() []*host { return []*host{roomy} }))
 		time.Sleep(10 * sweepEvery)
 		require.True(t, full.Accused()[receipt.Worker])

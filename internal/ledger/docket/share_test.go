@@ -107,7 +107,7 @@ func TestADisputeThatNodesTookAndThenDroppedAccusesNobodyForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &host{dir: t.TempDir()}
 		s := node.start(t)
-		go s.Run(t.Context())
+		go s.Run(t.Context(), func(string) bool { return false })
 		gateway, _ := serve(t, []*host{node})
 		receipt, evidence := signed("right")
 		gateway.Accuse(receipt, proof.Key{}, nil, evidence)

@@ -24,7 +24,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -54,6 +53,8 @@ type Store struct {
 	network proof.Key
 	// fits reports whether the disk can spare that many bytes.
 	fits func(bytes uint64) bool
+	// retired is set by Run.
+	retired func(engine string) bool
 
 	// writing is held for a whole change, and mu only while it is shown, so that no list waits for the disk.
 	writing, mu   sync.Mutex
@@ -314,30 +315,6 @@ func (s *Store) forget(ids []proof.Hash) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.compactNews()
-}
-
-// Run removes old disputes until ctx ends.
-func (s *Store) Run(ctx context.Context) {
-	pace.Repeat(ctx, sweepEvery, func() { s.sweep(time.Now()) })
-}
-
-// sweep also begins a new era, which is how callers hear of what was removed.
-func (s *Store) sweep(now time.Time) {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	for id, r := range s.records {
-		if now.Sub(r.filedAt) < keptFor {
-			continue
-		}
-		if r.ruling == Open {
-			slog.Error("no referee has ruled on a dispute in a day, so it is dropped; keep one running on every engine", "dispute", id)
-		}
-		s.remove(id)
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.era += 2
 	s.compactNews()
 }
 

@@ -76,6 +76,13 @@ func (m *Machine) CheckApproved(engine string) error {
 	return Refuse(Unmet, "engine %.80q was never approved, so its outputs convict nobody", engine)
 }
 
+// EngineRetired is false for an engine that this node does not know yet.
+func (m *Machine) EngineRetired(engine string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.engines[engine].GetRetired()
+}
+
 func (s *state) allEngines() (all []*pb.Engine) {
 	for _, id := range keys(s.engines) {
 		all = append(all, s.engines[id])

@@ -31,6 +31,13 @@ func RestoreCommand(backup []byte) []byte {
 	return Encode(&moneyv1.Command{Leadership: binary.BigEndian.Uint64(sum[:]), Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
 }
 
+// WithdrawalsHeld reports whether the ledger has been restored, and not yet released.
+func (m *Machine) WithdrawalsHeld() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.lineage.WithdrawalsHeld
+}
+
 func (s *state) paused() bool { return s.recovery.Paused || s.awaitsRedo() }
 
 func (s *state) restore(replay *moneyv1.Replay) {

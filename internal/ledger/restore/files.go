@@ -7,15 +7,18 @@ import (
 	"slices"
 	"strings"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/raft"
 )
 
 // files is a request's paths, by kind.
 type files struct {
-	archives, renamed []string
+	archives, renamed, exhibits []string
 	// backups are those that staff took with `ledger backup`.
 	backups []*archive.Backup
+	// restoredExhibits are in the outcomes of earlier restores.
+	restoredExhibits []*moneyv1.Exhibit
 	// These are from before there were archives.
 	oldBackups []*ledger
 	changeLogs []string
@@ -41,6 +44,7 @@ func (f *files) add(r Request, path string) error {
 		return err
 	}
 	f.archives, f.renamed = append(f.archives, found[archive.Own]...), append(f.renamed, found[archive.Renamed]...)
+	f.exhibits = append(f.exhibits, found[archive.Exhibit]...)
 	switch {
 	case len(found[archive.Own])+len(found[archive.Renamed]) > 0:
 		return nil
@@ -81,8 +85,13 @@ func (f *files) addOther(r Request, path string) error {
 	if err != nil {
 		return err
 	}
+	restored, err := Unpack(data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	f.restoredExhibits = append(f.restoredExhibits, restored.Exhibits...)
 	l := &ledger{network: r.Network.Key()}
-	if err := raft.ReplayBackup(data, l.network, l.reset); err != nil {
+	if err := raft.ReplayBackup(restored.Backup, l.network, l.reset); err != nil {
 		if start := strings.TrimLeft(string(data[:min(len(data), 64)]), "\ufeff \r\n"); start != "" && start[0] != '{' {
 			return fmt.Errorf("%s is not a file of an archive or a change log, and %w", path, err)
 		}

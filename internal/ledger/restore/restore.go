@@ -121,7 +121,10 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	out := &Outcome{End: describe(end), Warnings: append(warnings, doubts(set, end, left)...)}
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
 	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestDate(), LeftOut: left.Entries}
-	return out, out.finish(ledger, found, leftOutOf(set, end, history, left.Decisions))
+	if err := out.finish(ledger, found, leftOutOf(set, end, history, left.Decisions)); err != nil {
+		return nil, err
+	}
+	return out, out.addExhibits(r, files, ledger.money)
 }
 
 // doubts says why the files may lack entries that the ledger had confirmed.

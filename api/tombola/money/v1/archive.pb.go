@@ -4,11 +4,12 @@
 // 	protoc        (unknown)
 // source: tombola/money/v1/archive.proto
 
-// The files of a ledger node's archive. Each of their frames holds one Batch, or one BackupPart.
+// The files of a ledger node's archive. Each of their frames holds one Batch, BackupPart or Exhibit.
 
 package moneyv1
 
 import (
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -276,6 +277,129 @@ func (x *BackupPart) GetLast() bool {
 	return false
 }
 
+// An Exhibit is a dispute, or a part of a conviction's evidence. No log has these.
+type Exhibit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Dispute       *v1.Dispute            `protobuf:"bytes,1,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	FiledUnixMs   int64                  `protobuf:"varint,2,opt,name=filed_unix_ms,json=filedUnixMs,proto3" json:"filed_unix_ms,omitempty"`
+	Evidence      *v1.Evidence           `protobuf:"bytes,3,opt,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Exhibit) Reset() {
+	*x = Exhibit{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Exhibit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Exhibit) ProtoMessage() {}
+
+func (x *Exhibit) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Exhibit.ProtoReflect.Descriptor instead.
+func (*Exhibit) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Exhibit) GetDispute() *v1.Dispute {
+	if x != nil {
+		return x.Dispute
+	}
+	return nil
+}
+
+func (x *Exhibit) GetFiledUnixMs() int64 {
+	if x != nil {
+		return x.FiledUnixMs
+	}
+	return 0
+}
+
+func (x *Exhibit) GetEvidence() *v1.Evidence {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
+// A Restored is what `ledger restore` writes, after a line that names it, if it has found exhibits.
+type Restored struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Network  []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Exhibits []*Exhibit             `protobuf:"bytes,2,rep,name=exhibits,proto3" json:"exhibits,omitempty"`
+	// It is last, so a file that is cut short lacks it.
+	Backup        []byte `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restored) Reset() {
+	*x = Restored{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restored) ProtoMessage() {}
+
+func (x *Restored) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restored.ProtoReflect.Descriptor instead.
+func (*Restored) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Restored) GetNetwork() []byte {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
+func (x *Restored) GetExhibits() []*Exhibit {
+	if x != nil {
+		return x.Exhibits
+	}
+	return nil
+}
+
+func (x *Restored) GetBackup() []byte {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
 type Batch_Entry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Command []byte                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -289,7 +413,7 @@ type Batch_Entry struct {
 
 func (x *Batch_Entry) Reset() {
 	*x = Batch_Entry{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +425,7 @@ func (x *Batch_Entry) String() string {
 func (*Batch_Entry) ProtoMessage() {}
 
 func (x *Batch_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +477,7 @@ type Batch_Delivered struct {
 
 func (x *Batch_Delivered) Reset() {
 	*x = Batch_Delivered{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +489,7 @@ func (x *Batch_Delivered) String() string {
 func (*Batch_Delivered) ProtoMessage() {}
 
 func (x *Batch_Delivered) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +553,7 @@ type Batch_Usage struct {
 
 func (x *Batch_Usage) Reset() {
 	*x = Batch_Usage{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +565,7 @@ func (x *Batch_Usage) String() string {
 func (*Batch_Usage) ProtoMessage() {}
 
 func (x *Batch_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +620,7 @@ type BackupPart_Head struct {
 
 func (x *BackupPart_Head) Reset() {
 	*x = BackupPart_Head{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +632,7 @@ func (x *BackupPart_Head) String() string {
 func (*BackupPart_Head) ProtoMessage() {}
 
 func (x *BackupPart_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +673,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\"\xe9\x05\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xe9\x05\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -591,7 +715,15 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\x04Head\x120\n" +
 	"\x06moment\x18\x01 \x01(\v2\x18.tombola.money.v1.MomentR\x06moment\x123\n" +
 	"\ahistory\x18\x02 \x01(\v2\x19.tombola.money.v1.HistoryR\ahistory\x12'\n" +
-	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroupsB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
+	"\x0fplaylist_groups\x18\x03 \x01(\rR\x0eplaylistGroups\"\x8e\x01\n" +
+	"\aExhibit\x12-\n" +
+	"\adispute\x18\x01 \x01(\v2\x13.tombola.v1.DisputeR\adispute\x12\"\n" +
+	"\rfiled_unix_ms\x18\x02 \x01(\x03R\vfiledUnixMs\x120\n" +
+	"\bevidence\x18\x03 \x01(\v2\x14.tombola.v1.EvidenceR\bevidence\"s\n" +
+	"\bRestored\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\fR\anetwork\x125\n" +
+	"\bexhibits\x18\x02 \x03(\v2\x19.tombola.money.v1.ExhibitR\bexhibits\x12\x16\n" +
+	"\x06backup\x18\x03 \x01(\fR\x06backupB>Z<github.com/tombola-live/tombola/api/tombola/money/v1;moneyv1b\x06proto3"
 
 var (
 	file_tombola_money_v1_archive_proto_rawDescOnce sync.Once
@@ -605,35 +737,42 @@ func file_tombola_money_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_archive_proto_rawDescData
 }
 
-var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch)(nil),           // 0: tombola.money.v1.Batch
 	(*Moment)(nil),          // 1: tombola.money.v1.Moment
 	(*BackupPart)(nil),      // 2: tombola.money.v1.BackupPart
-	(*Batch_Entry)(nil),     // 3: tombola.money.v1.Batch.Entry
-	(*Batch_Delivered)(nil), // 4: tombola.money.v1.Batch.Delivered
-	(*Batch_Usage)(nil),     // 5: tombola.money.v1.Batch.Usage
-	(*BackupPart_Head)(nil), // 6: tombola.money.v1.BackupPart.Head
-	(*Mark)(nil),            // 7: tombola.money.v1.Mark
-	(*Decision)(nil),        // 8: tombola.money.v1.Decision
-	(*History)(nil),         // 9: tombola.money.v1.History
+	(*Exhibit)(nil),         // 3: tombola.money.v1.Exhibit
+	(*Restored)(nil),        // 4: tombola.money.v1.Restored
+	(*Batch_Entry)(nil),     // 5: tombola.money.v1.Batch.Entry
+	(*Batch_Delivered)(nil), // 6: tombola.money.v1.Batch.Delivered
+	(*Batch_Usage)(nil),     // 7: tombola.money.v1.Batch.Usage
+	(*BackupPart_Head)(nil), // 8: tombola.money.v1.BackupPart.Head
+	(*Mark)(nil),            // 9: tombola.money.v1.Mark
+	(*v1.Dispute)(nil),      // 10: tombola.v1.Dispute
+	(*v1.Evidence)(nil),     // 11: tombola.v1.Evidence
+	(*Decision)(nil),        // 12: tombola.money.v1.Decision
+	(*History)(nil),         // 13: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
-	7,  // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
-	3,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
+	9,  // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
+	5,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
 	1,  // 2: tombola.money.v1.Batch.end:type_name -> tombola.money.v1.Moment
-	4,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
-	5,  // 4: tombola.money.v1.Batch.usage:type_name -> tombola.money.v1.Batch.Usage
-	7,  // 5: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	6,  // 6: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	8,  // 7: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 8: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	9,  // 9: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
+	7,  // 4: tombola.money.v1.Batch.usage:type_name -> tombola.money.v1.Batch.Usage
+	9,  // 5: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	8,  // 6: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	10, // 7: tombola.money.v1.Exhibit.dispute:type_name -> tombola.v1.Dispute
+	11, // 8: tombola.money.v1.Exhibit.evidence:type_name -> tombola.v1.Evidence
+	3,  // 9: tombola.money.v1.Restored.exhibits:type_name -> tombola.money.v1.Exhibit
+	12, // 10: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 11: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	13, // 12: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }
@@ -648,7 +787,7 @@ func file_tombola_money_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_archive_proto_rawDesc), len(file_tombola_money_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

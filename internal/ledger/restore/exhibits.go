@@ -1,0 +1,92 @@
+package restore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/ledger/archive"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const restoredHeader = "tombola restored ledger 1\n"
+
+// Unpack reads an Outcome's Backup, or any other backup.
+func Unpack(file []byte) (*moneyv1.Restored, error) {
+	encoded, hasExhibits := bytes.CutPrefix(file, []byte(restoredHeader))
+	if !hasExhibits {
+		return &moneyv1.Restored{Backup: file}, nil
+	}
+	restored := new(moneyv1.Restored)
+	if proto.Unmarshal(encoded, restored) != nil || len(restored.Network) != len(proof.Key{}) {
+		return nil, errors.New("this is not a whole ledger backup")
+	}
+	return restored, nil
+}
+
+// A candidate is the best copy of an exhibit so far. A copy of an archive may have years of them, so only those that are chosen stay in memory.
+type candidate struct {
+	rank   int
+	wanted bool
+	read   func() (*moneyv1.Exhibit, error)
+}
+
+// addExhibits packs the backup with the disputes, and with the evidence of the bonds that may still be held.
+func (o *Outcome) addExhibits(r Request, f *files, m *money.Machine) (err error) {
+	key, best := archive.NewKey(r.Network), map[string]candidate{}
+	consider := func(e *moneyv1.Exhibit, read func() (*moneyv1.Exhibit, error)) {
+		if subject, rank := identify(e); rank > best[subject].rank {
+			best[subject] = candidate{rank, isWanted(e, m), read}
+		}
+	}
+	for _, e := range f.restoredExhibits {
+		consider(e, func() (*moneyv1.Exhibit, error) { return e, nil })
+	}
+	for _, path := range f.exhibits {
+		read := func() (*moneyv1.Exhibit, error) { return archive.ReadExhibit(r.FS, key, path) }
+		if e, _ := read(); e != nil {
+			consider(e, read)
+		} else {
+			o.Warnings = append(o.Warnings, path+" cannot be read, so its dispute or evidence is lost unless another archive has it")
+		}
+	}
+	restored := &moneyv1.Restored{Network: new(r.Network.Key())[:], Backup: o.Backup}
+	for _, subject := range slices.Sorted(maps.Keys(best)) {
+		if !best[subject].wanted {
+			continue
+		}
+		e, err := best[subject].read()
+		if err != nil {
+			return err
+		}
+		restored.Exhibits = append(restored.Exhibits, e)
+	}
+	if len(restored.Exhibits) > 0 {
+		o.Backup, err = proto.MarshalOptions{}.MarshalAppend([]byte(restoredHeader), restored)
+	}
+	return err
+}
+
+// identify says what an exhibit is a copy of. Of a dispute's copies, a later ruling ranks higher, and then one with evidence.
+func identify(e *moneyv1.Exhibit) (subject string, rank int) {
+	if d := e.Dispute; d != nil {
+		return string(d.Receipt), 1 + 2*int(d.Ruling-docket.Doubted) + min(len(d.Evidence.GetSource()), 1)
+	}
+	return fmt.Sprint(e.Evidence.GetConviction(), e.Evidence.GetSource() != nil, e.Evidence.GetWorkerOutput() != nil), 1
+}
+
+// isWanted is true for the evidence of a conviction that the ledger lacks, since that may wait for its worker to join again.
+func isWanted(e *moneyv1.Exhibit, m *money.Machine) bool {
+	if e.Dispute != nil {
+		return !docket.Outdated(e)
+	}
+	c := m.Conviction(e.Evidence.GetConviction())
+	return c == nil || c.HeldUntil > 0
+}
