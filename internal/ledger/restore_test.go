@@ -200,6 +200,10 @@ func TestARestoreKeepsTheEvidenceOfAHeldBond(t *testing.T) {
 	require.NoError(t, n.referee.Deposit(n.ctx, evidence))
 	n.stopAll()
 	n.restore(n.replay("ledger-?"), ".lost")
-	got, _ := n.admin.Evidence(n.ctx, n.public.Key, c)
+	var got *pb.Evidence
+	n.until(func() bool { // No node answers before the first draw.
+		got, _ = n.admin.Evidence(n.ctx, n.public.Key, c)
+		return got != nil
+	})
 	require.Equal(t, "source", string(got.GetSource()), "the evidence is lost")
 }
