@@ -40,7 +40,7 @@ gateway:
   network: network.json
   # This gateway's key, from `tombola network issue gateway NAME`.
   key: gateway.key
-  # Keeps disputes until the ledger has them. "" means gateway-data for gateway.key, beside it or in systemd's StateDirectory.
+  # Keeps disputes, and debts to workers, until the ledger has them. "" means gateway-data for gateway.key, beside it or in systemd's StateDirectory.
   dir: ""
   # For viewers, publishers and HTTP uploads, over HTTP/1.1 or HTTP/2.
   http: 127.0.0.1:8080
