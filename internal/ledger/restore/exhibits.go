@@ -79,7 +79,7 @@ func identify(e *moneyv1.Exhibit) (subject string, rank int) {
 	if d := e.Dispute; d != nil {
 		return string(d.Receipt), 1 + 2*int(d.Ruling-docket.Doubted) + min(len(d.Evidence.GetSource()), 1)
 	}
-	return fmt.Sprint(e.Evidence.GetConviction(), e.Evidence.GetSource() != nil, e.Evidence.GetWorkerOutput() != nil), 1
+	return fmt.Sprintf("%x %t %t", e.Evidence.GetConviction(), e.Evidence.GetSource() != nil, e.Evidence.GetWorkerOutput() != nil), 1
 }
 
 // isWanted is true for the evidence of a conviction that the ledger lacks, since that may wait for its worker to join again.
