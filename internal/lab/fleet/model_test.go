@@ -266,3 +266,5 @@ func (freePayer) Voided(*ticket.Ticket) (pending, stands bool)  { return false, 
 func (freePayer) SetAside([]work.Debt)                          {}
 func (freePayer) MayVoid(work.Debt, ticket.Round) bool          { return true }
 func (freePayer) Repay(work.Debt) *work.Pay                     { return new(work.Pay) }
+
+func (freePayer) Keep(work.Debt, v1.Book_Charge) {}
