@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -191,14 +192,17 @@ func narrowDraws(draws, calls []porcupine.Operation) []porcupine.Operation {
 	draws = slices.Clone(draws)
 	var awaited [buyers]uint64
 	for _, call := range calls {
+		toCome := uint64(math.MaxUint64)
 		if op, ok := call.Input.(buy); ok && op.answer == sold {
-			awaited[op.buyer] = op.draw
+			awaited[op.buyer], toCome = op.draw, op.draw
+		} else if op, ok := call.Input.(void); ok && op.accepted {
+			toCome = awaited[op.buyer]
+		} else if op, ok := call.Input.(redeem); ok && op.answer == early {
+			toCome = awaited[op.buyer]
 		}
-		if op, ok := call.Input.(redeem); ok && op.answer == early {
-			for i, d := range draws {
-				if d.Input.(draw).round >= awaited[op.buyer] {
-					draws[i].Call = min(max(d.Call, call.Call), d.Return)
-				}
+		for i, d := range draws {
+			if d.Input.(draw).round >= toCome {
+				draws[i].Call = min(max(d.Call, call.Call), d.Return)
 			}
 		}
 	}

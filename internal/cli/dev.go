@@ -11,7 +11,7 @@ type devCommand struct {
 	Dir    string `help:"Folder for the network's keys, disks and logs. One that holds a network is resumed." default:".tombola" env:"TOMBOLA_DIR" placeholder:"DIR"`
 	Engine string `help:"builtin or ffmpeg. The default is ffmpeg if it is installed." enum:",builtin,ffmpeg" default:""`
 	NoDemo bool   `help:"Leave the demo channel off air."`
-	Port   uint32 `help:"The first of 28 ports: 26 for the nodes, then the console and the API. The default is any that are free." placeholder:"N"`
+	Port   uint32 `help:"The first of 42 ports. The console is at N+26, and the API at N+27. The default is any that are free." placeholder:"N"`
 	Output
 }
 
