@@ -19,20 +19,27 @@ const (
 // A backlog has the segments that wait out an outage start in the order of their ends. All at once, each would take so long that the older half were paid for and lost.
 type backlog struct {
 	mu sync.Mutex
-	// The last outage was seen from firstDown to lastDown. oldest is the first end within it whose segment could still be listed then.
-	firstDown, lastDown, oldest time.Time
+	// An outage was last seen at lastDown. The segments that ended before from had had their turns by then. oldest is the first end of the rest that could still be listed.
+	from, lastDown, oldest time.Time
+	// moving says that the outage has been seen to end since.
+	moving bool
 }
 
 func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !down {
+		b.moving = true
 		return b.lastDown.Add(time.Duration(float64(end.Sub(b.oldest)) / catchUp)).Sub(now)
 	}
-	if now.Sub(b.lastDown) > deadlines.Gap {
-		b.firstDown, b.oldest = now, end
+	if since := now.Sub(b.lastDown); since > deadlines.Gap {
+		b.from, b.oldest = now, end
+	} else if b.moving {
+		// A full ledger falls silent again and again while it recovers.
+		b.from = now.Add(min(b.oldest.Sub(now)+time.Duration(float64(since)*catchUp), 0))
 	}
-	b.oldest, b.lastDown = now.Add(max(min(b.oldest.Sub(now), end.Sub(now)), b.firstDown.Sub(now), leastTime-deadlines.Gap)), now
+	b.moving = false
+	b.oldest, b.lastDown = now.Add(max(min(b.oldest.Sub(now), end.Sub(now)), b.from.Sub(now), leastTime-deadlines.Gap)), now
 	return lookEvery
 }
 

@@ -5,15 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // A ledger that is full falls silent again and again while it recovers. See journal/decisions/ledger/recovery-from-overload.md.
 func TestASecondOutageDoesNotUndoABacklogsProgress(t *testing.T) {
-	if knownbug.Fails(t, "the backlog has started again") {
-		return
-	}
 	var b backlog
 	began := time.Now()
 	over := began.Add(10 * time.Second)

@@ -21,9 +21,6 @@ var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tombola_gateway_disputes_recorded_total", Help: "Failed checks that this gateway has told a playlist group of.",
 })
 
-// A listing that the ledger has not taken up within reviewLasts is reviewed again, since a maker may have been convicted or a late result have differed.
-const reviewLasts = 300 * time.Millisecond
-
 // shortestCheck is about the least that a whole segment's checks take. With less time left, they would be paid for and wasted.
 const shortestCheck = 700 * time.Millisecond
 
@@ -35,7 +32,7 @@ const tellFor = deadlines.Forget
 func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playlist.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(deadlines.Gap))
 	defer cancel()
-	standard, lasts := scheduler.Sampled, reviewLasts
+	standard, lasts := scheduler.Sampled, p.Playlists.TimeToTakeUp(t.Header.Channel)
 	if t.exposed() {
 		standard = scheduler.Checked
 	}
@@ -52,6 +49,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendit
 			p.withdrawEarlierParts(t, renditions)
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
+		// A listing that the ledger has not taken up by then is reviewed again, since a maker may have been convicted or a late result have differed.
 		offer.Expires = time.Now().Add(lasts)
 		entry, err := t.decide(ctx, offer)
 		switch {

@@ -153,7 +153,7 @@ func (p *Pipeline) commitPart(ctx, wanted context.Context, t *transcoding, seale
 	for _, r := range sealed.made {
 		offer.Input.Engines = append(offer.Input.Engines, r.engine)
 	}
-	for lasts := reviewLasts; ; {
+	for lasts := p.Playlists.TimeToTakeUp(t.Header.Channel); ; {
 		offer.Expires = time.Now().Add(lasts)
 		switch err := t.claim.AddPart(ctx, offer); {
 		case err == nil:

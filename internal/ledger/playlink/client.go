@@ -29,6 +29,8 @@ const (
 	clientTick = 50 * time.Millisecond
 	// timeout outlasts an election, and leaves a sender time to try another gateway.
 	timeout = 2500 * time.Millisecond
+	// leastToTakeUp is plenty for a ledger that keeps up.
+	leastToTakeUp = 300 * time.Millisecond
 )
 
 // A Client is a gateway's side. Any goroutine may call it.
@@ -141,12 +143,21 @@ func (c *Client) Down(channel string) bool {
 	return g.down
 }
 
-// InTouch reports, for each group, whether its leader was heard a moment ago. An election makes it false.
+// TimeToTakeUp returns how long to allow the channel's group for taking an offer up. That follows its last answer, or else
+// a ledger that is behind would find each offer stale, get it again, and stay behind.
+func (c *Client) TimeToTakeUp(channel string) time.Duration {
+	g := c.group(channel)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return min(max(2*g.answerTook, leastToTakeUp), timeout)
+}
+
+// InTouch reports, for each group, whether its leader was heard a moment ago. An election or an outage makes it false.
 func (c *Client) InTouch() []bool {
 	heard := make([]bool, len(c.groups))
 	for i, g := range c.groups {
 		g.mu.Lock()
-		heard[i] = g.leader != nil && g.silent <= hintAfter
+		heard[i] = g.leader != nil && !g.down && g.silent <= hintAfter
 		g.mu.Unlock()
 	}
 	return heard

@@ -190,6 +190,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	if b.RestoreEpoch.differsFrom(r.client.joined) {
 		return nil // The money group says which of the two is out of date. If the gateway is, it starts afresh.
 	}
+	r.knowsEpoch = b.RestoreEpoch.known && r.client.joined.known
 	if err := version.Check(b.ActiveVersion); err != nil {
 		r.client.stop(err)
 		return err

@@ -53,6 +53,8 @@ type pulser struct {
 	granted atomic.Int64
 	steady  atomic.Pointer[steadiness]
 
+	// knowsEpoch says that the node has named the restore epoch that this gateway joined. It is for the link's reader alone.
+	knowsEpoch bool
 	// These are for Client.pulse alone.
 	arrived      uint64
 	arrivedAfter time.Time

@@ -177,6 +177,12 @@ func (g *remote) requestReadIndex() {
 	readIndexesSent.Inc()
 }
 
+// askForAnswer has a read index request sent, unless one is on its way.
+func (g *remote) askForAnswer() {
+	g.wanted = max(g.wanted, 1)
+	g.requestReadIndex()
+}
+
 func (g *remote) changed(id uint64, change *playlist.Change) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -232,12 +238,18 @@ func (g *remote) drop(w *watch) {
 	watchedChannels.Dec()
 }
 
+// dropCopies is for an outage, in which they have no readers.
 func (g *remote) dropCopies() {
+	for _, w := range g.watches {
+		g.drop(w)
+	}
+}
+
+func (g *remote) failReads() {
 	for _, w := range g.watches {
 		for len(w.readers) > 0 {
 			g.finish(w.readers[0], ErrUnavailable)
 		}
-		g.drop(w)
 	}
 	g.unproven, g.wanted = nil, 0
 }

@@ -38,8 +38,12 @@ type remote struct {
 	hint       groupStatus   // the last word on who leads
 	silent     time.Duration // since the leader last said that it leads
 	unanswered time.Duration // for which requests have waited, with no answer to any
-	down       bool          // either went on too long: everything fails at once
+	down       bool          // either went on too long: everything fails at once, until a leader answers
 	returned   chan struct{} // closed when down ends, and nil while it is false
+	// answerTook is how long the leader took over the last command.
+	answerTook time.Duration
+	// copiesTerm is that of the last leader to be followed, which outlasts an outage.
+	copiesTerm uint64
 	notesWait  notesWait
 	ticks      int
 	lastID     uint64
@@ -55,6 +59,8 @@ type call struct {
 	ref
 	command []byte
 	bounced bool
+	// mayWait says that the leader may hold it for another gateway.
+	mayWait bool
 	// sent is when its last try was.
 	sent   time.Time
 	result playlist.Result
@@ -91,7 +97,7 @@ func (g *remote) timedCall(ctx context.Context, cmd *pb.Command) (playlist.Resul
 	if err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
-	c := &call{command: command, done: make(chan error, 1)}
+	c := &call{command: command, mayWait: cmd.GetLease() != nil || cmd.GetOpen() != nil, done: make(chan error, 1)}
 	if err := g.begin(c); err != nil {
 		return playlist.Result{}, time.Time{}, err
 	}
@@ -144,9 +150,14 @@ func (g *remote) answered(conn *transport.Conn, id uint64, result playlist.Resul
 	if conn != g.leader {
 		return
 	}
-	g.unanswered = 0
+	if g.unanswered = 0; g.down {
+		g.endOutage()
+	}
 	if c := g.calls[id]; c != nil {
 		delete(g.calls, id)
+		if took := time.Since(c.sent); !c.mayWait || took < g.answerTook {
+			g.answerTook = took
+		}
 		if c.result = result; result.Refusal != 0 {
 			c.done <- result.Refusal
 		} else {
@@ -185,14 +196,18 @@ func (g *remote) observe(from *pulser, s *groupStatus) {
 		}
 		return
 	case s.Term > g.term || g.leader == nil:
-		g.term = s.Term
+		if g.down && (!from.knowsEpoch || s.Term < g.copiesTerm) {
+			g.dropCopies() // It may have come back from a backup.
+		}
+		g.term, g.copiesTerm = s.Term, s.Term
 		g.follow(from)
 	}
-	if conn == g.leader {
-		if g.down {
-			close(g.returned)
-		}
-		g.silent, g.down, g.returned = 0, false, nil
+	if conn != g.leader {
+		return
+	}
+	if g.silent = 0; g.down {
+		g.askForAnswer()
+	} else {
 		g.notesWait.hearLeader(time.Now())
 		g.ready.Store(true)
 	}
@@ -252,7 +267,11 @@ func (g *remote) tick(elapsed time.Duration) (name, address string) {
 	if max(g.silent, g.unanswered) > timeout && !g.down {
 		slog.Warn("no leader of a playlist group is within reach", "group", g.index+1)
 		outages.Inc()
-		g.giveUp()
+		g.beginOutage()
+	}
+	if g.silent > timeout {
+		g.follow(nil)
+		g.term = 0 // Terms start lower after a restore from a backup.
 	}
 	if g.leader != nil {
 		g.reissue(false)
@@ -264,16 +283,22 @@ func (g *remote) tick(elapsed time.Duration) (name, address string) {
 	return "", ""
 }
 
-func (g *remote) giveUp() {
+// beginOutage keeps the watches. A leader that is only slow would be slower still if it were sent them all again.
+func (g *remote) beginOutage() {
 	g.down, g.returned = true, make(chan struct{})
 	g.ready.Store(false)
 	for _, c := range g.calls {
 		c.done <- ErrUnavailable
 	}
 	clear(g.calls)
-	g.dropCopies()
-	g.follow(nil)
-	g.term = 0 // Terms start lower after a restore from a backup.
+	g.failReads()
+}
+
+func (g *remote) endOutage() {
+	close(g.returned)
+	g.down, g.returned = false, nil
+	g.notesWait.hearLeader(time.Now())
+	g.ready.Store(true)
 }
 
 // awaitReturn sleeps for longest, or until the group is back if it is down.
@@ -290,5 +315,7 @@ func (g *remote) awaitReturn(longest time.Duration) {
 func (g *remote) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.giveUp()
+	g.beginOutage()
+	g.dropCopies()
+	g.follow(nil)
 }
