@@ -34,8 +34,10 @@ type RecordingSettings struct {
 	// The last stretch of time in which it was true and that has ended. The ledger sets these too.
 	EarlierSinceUnixMs int64 `protobuf:"varint,5,opt,name=earlier_since_unix_ms,json=earlierSinceUnixMs,proto3" json:"earlier_since_unix_ms,omitempty"`
 	EarlierUntilUnixMs int64 `protobuf:"varint,6,opt,name=earlier_until_unix_ms,json=earlierUntilUnixMs,proto3" json:"earlier_until_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Since version 7: when automatic or the renditions last changed. The ledger sets it, and it rises at each change.
+	ChangedUnixMs int64 `protobuf:"varint,7,opt,name=changed_unix_ms,json=changedUnixMs,proto3" json:"changed_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordingSettings) Reset() {
@@ -110,6 +112,13 @@ func (x *RecordingSettings) GetEarlierUntilUnixMs() int64 {
 	return 0
 }
 
+func (x *RecordingSettings) GetChangedUnixMs() int64 {
+	if x != nil {
+		return x.ChangedUnixMs
+	}
+	return 0
+}
+
 // RecordedRenditions is a message so that an update can tell an empty list from none.
 type RecordedRenditions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +170,7 @@ var File_tombola_v1_recording_settings_proto protoreflect.FileDescriptor
 const file_tombola_v1_recording_settings_proto_rawDesc = "" +
 	"\n" +
 	"#tombola/v1/recording_settings.proto\x12\n" +
-	"tombola.v1\"\xcd\x02\n" +
+	"tombola.v1\"\xf5\x02\n" +
 	"\x11RecordingSettings\x12!\n" +
 	"\tautomatic\x18\x01 \x01(\bH\x00R\tautomatic\x88\x01\x01\x12>\n" +
 	"\n" +
@@ -170,7 +179,8 @@ const file_tombola_v1_recording_settings_proto_rawDesc = "" +
 	"\x0eretention_days\x18\x03 \x01(\rH\x01R\rretentionDays\x88\x01\x01\x12\"\n" +
 	"\rsince_unix_ms\x18\x04 \x01(\x03R\vsinceUnixMs\x121\n" +
 	"\x15earlier_since_unix_ms\x18\x05 \x01(\x03R\x12earlierSinceUnixMs\x121\n" +
-	"\x15earlier_until_unix_ms\x18\x06 \x01(\x03R\x12earlierUntilUnixMsB\f\n" +
+	"\x15earlier_until_unix_ms\x18\x06 \x01(\x03R\x12earlierUntilUnixMs\x12&\n" +
+	"\x0fchanged_unix_ms\x18\a \x01(\x03R\rchangedUnixMsB\f\n" +
 	"\n" +
 	"_automaticB\x11\n" +
 	"\x0f_retention_days\"*\n" +

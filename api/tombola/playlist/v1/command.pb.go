@@ -1805,11 +1805,14 @@ func (x *Leap) GetPosition() uint64 {
 // Bar passes on the money group's word that a channel's broadcast must end, or that the channel is suspended or no longer is.
 // Only a ledger node sends it.
 type Bar struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ends          uint64                 `protobuf:"varint,1,opt,name=ends" json:"ends,omitempty"`
-	Suspended     bool                   `protobuf:"varint,2,opt,name=suspended" json:"suspended,omitempty"`
-	Fresh         bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
-	Access        *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Ends      uint64                 `protobuf:"varint,1,opt,name=ends" json:"ends,omitempty"`
+	Suspended bool                   `protobuf:"varint,2,opt,name=suspended" json:"suspended,omitempty"`
+	Fresh     bool                   `protobuf:"varint,3,opt,name=fresh" json:"fresh,omitempty"`
+	Access    *Access                `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	// Since version 7. Only a command has the first, and only a snapshot the second.
+	Recording     *RecordingOrder `protobuf:"bytes,31,opt,name=recording" json:"recording,omitempty"`
+	RecordingLog  *RecordingLog   `protobuf:"bytes,32,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1868,6 +1871,20 @@ func (x *Bar) GetFresh() bool {
 func (x *Bar) GetAccess() *Access {
 	if x != nil {
 		return x.Access
+	}
+	return nil
+}
+
+func (x *Bar) GetRecording() *RecordingOrder {
+	if x != nil {
+		return x.Recording
+	}
+	return nil
+}
+
+func (x *Bar) GetRecordingLog() *RecordingLog {
+	if x != nil {
+		return x.RecordingLog
 	}
 	return nil
 }
@@ -2452,12 +2469,14 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"@\n" +
 	"\x04Leap\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x82\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x8d\x02\n" +
 	"\x03Bar\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\x12\x1c\n" +
 	"\tsuspended\x18\x02 \x01(\bR\tsuspended\x12\x14\n" +
 	"\x05fresh\x18\x03 \x01(\bR\x05fresh\x123\n" +
-	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\x1c\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12A\n" +
+	"\trecording\x18\x1f \x01(\v2#.tombola.playlist.v1.RecordingOrderR\trecording\x12F\n" +
+	"\rrecording_log\x18  \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"\x1c\n" +
 	"\x06Forget\x12\x12\n" +
 	"\x04ends\x18\x01 \x01(\x04R\x04ends\"\x99\x01\n" +
 	"\aCollect\x12=\n" +
@@ -2542,10 +2561,12 @@ var file_tombola_playlist_v1_command_proto_goTypes = []any{
 	(*PartInput)(nil),      // 34: tombola.playlist.v1.PartInput
 	(*Rung)(nil),           // 35: tombola.playlist.v1.Rung
 	(*Access)(nil),         // 36: tombola.playlist.v1.Access
-	(*Entry)(nil),          // 37: tombola.playlist.v1.Entry
-	(*Notice)(nil),         // 38: tombola.playlist.v1.Notice
-	(*Uploads)(nil),        // 39: tombola.playlist.v1.Uploads
-	(*CommittedParts)(nil), // 40: tombola.playlist.v1.CommittedParts
+	(*RecordingOrder)(nil), // 37: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),   // 38: tombola.playlist.v1.RecordingLog
+	(*Entry)(nil),          // 39: tombola.playlist.v1.Entry
+	(*Notice)(nil),         // 40: tombola.playlist.v1.Notice
+	(*Uploads)(nil),        // 41: tombola.playlist.v1.Uploads
+	(*CommittedParts)(nil), // 42: tombola.playlist.v1.CommittedParts
 }
 var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	28, // 0: tombola.playlist.v1.Batch.readings:type_name -> tombola.playlist.v1.Reading
@@ -2589,16 +2610,18 @@ var file_tombola_playlist_v1_command_proto_depIdxs = []int32{
 	15, // 38: tombola.playlist.v1.Start.sender:type_name -> tombola.playlist.v1.Sender
 	16, // 39: tombola.playlist.v1.Sender.switch:type_name -> tombola.playlist.v1.Switch
 	36, // 40: tombola.playlist.v1.Bar.access:type_name -> tombola.playlist.v1.Access
-	27, // 41: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
-	37, // 42: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
-	38, // 43: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
-	39, // 44: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
-	40, // 45: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	37, // 41: tombola.playlist.v1.Bar.recording:type_name -> tombola.playlist.v1.RecordingOrder
+	38, // 42: tombola.playlist.v1.Bar.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	27, // 43: tombola.playlist.v1.Collect.answers:type_name -> tombola.playlist.v1.Collect.Answer
+	39, // 44: tombola.playlist.v1.Result.entry:type_name -> tombola.playlist.v1.Entry
+	40, // 45: tombola.playlist.v1.Result.notices:type_name -> tombola.playlist.v1.Notice
+	41, // 46: tombola.playlist.v1.Result.uploads:type_name -> tombola.playlist.v1.Uploads
+	42, // 47: tombola.playlist.v1.Result.committed:type_name -> tombola.playlist.v1.CommittedParts
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_command_proto_init() }

@@ -484,10 +484,12 @@ type Change struct {
 	From    uint64   `protobuf:"varint,8,opt,name=from" json:"from,omitempty"`
 	Entries []*Entry `protobuf:"bytes,9,rep,name=entries" json:"entries,omitempty"`
 	// The parts begin at `from` too, but for the first `from_parts` of that position.
-	Parts         []*Part       `protobuf:"bytes,10,rep,name=parts" json:"parts,omitempty"`
-	FromParts     uint32        `protobuf:"varint,11,opt,name=from_parts,json=fromParts" json:"from_parts,omitempty"`
-	Withdrawals   []*Withdrawal `protobuf:"bytes,12,rep,name=withdrawals" json:"withdrawals,omitempty"`
-	Access        *Access       `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	Parts       []*Part       `protobuf:"bytes,10,rep,name=parts" json:"parts,omitempty"`
+	FromParts   uint32        `protobuf:"varint,11,opt,name=from_parts,json=fromParts" json:"from_parts,omitempty"`
+	Withdrawals []*Withdrawal `protobuf:"bytes,12,rep,name=withdrawals" json:"withdrawals,omitempty"`
+	Access      *Access       `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	// Only a recorder's feed has it.
+	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +615,137 @@ func (x *Change) GetAccess() *Access {
 	return nil
 }
 
+func (x *Change) GetRecordingLog() *RecordingLog {
+	if x != nil {
+		return x.RecordingLog
+	}
+	return nil
+}
+
+// A RecordingOrder is the money group's word on what is recorded of a channel.
+type RecordingOrder struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangedUnixMs int64                  `protobuf:"varint,1,opt,name=changed_unix_ms,json=changedUnixMs" json:"changed_unix_ms,omitempty"`
+	On            bool                   `protobuf:"varint,2,opt,name=on" json:"on,omitempty"`
+	// Their names, with spaces between. None means all.
+	Renditions string `protobuf:"bytes,3,opt,name=renditions" json:"renditions,omitempty"`
+	// Nothing of the channel was to be recorded before.
+	First         bool `protobuf:"varint,4,opt,name=first" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingOrder) Reset() {
+	*x = RecordingOrder{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingOrder) ProtoMessage() {}
+
+func (x *RecordingOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingOrder.ProtoReflect.Descriptor instead.
+func (*RecordingOrder) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordingOrder) GetChangedUnixMs() int64 {
+	if x != nil {
+		return x.ChangedUnixMs
+	}
+	return 0
+}
+
+func (x *RecordingOrder) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *RecordingOrder) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
+}
+
+func (x *RecordingOrder) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+// A RecordingLog says at which positions those orders took effect. It says nothing of positions before its first step.
+type RecordingLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangedUnixMs int64                  `protobuf:"varint,1,opt,name=changed_unix_ms,json=changedUnixMs" json:"changed_unix_ms,omitempty"`
+	Steps         []*RecordingLog_Step   `protobuf:"bytes,2,rep,name=steps" json:"steps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingLog) Reset() {
+	*x = RecordingLog{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingLog) ProtoMessage() {}
+
+func (x *RecordingLog) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingLog.ProtoReflect.Descriptor instead.
+func (*RecordingLog) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecordingLog) GetChangedUnixMs() int64 {
+	if x != nil {
+		return x.ChangedUnixMs
+	}
+	return 0
+}
+
+func (x *RecordingLog) GetSteps() []*RecordingLog_Step {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // A Notice says what has happened to a channel, an account or a worker.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -634,7 +767,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +779,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[6]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +792,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{6}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Notice) GetNumber() uint64 {
@@ -758,7 +891,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +903,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[7]
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +916,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7}
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Reading) GetClock() uint64 {
@@ -798,6 +931,75 @@ func (x *Reading) GetMs() int64 {
 		return x.Ms
 	}
 	return 0
+}
+
+type RecordingLog_Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  uint64                 `protobuf:"varint,1,opt,name=from" json:"from,omitempty"`
+	// The group's clock then.
+	At            uint64 `protobuf:"varint,2,opt,name=at" json:"at,omitempty"`
+	On            bool   `protobuf:"varint,3,opt,name=on" json:"on,omitempty"`
+	Renditions    string `protobuf:"bytes,4,opt,name=renditions" json:"renditions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordingLog_Step) Reset() {
+	*x = RecordingLog_Step{}
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordingLog_Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordingLog_Step) ProtoMessage() {}
+
+func (x *RecordingLog_Step) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_playlist_v1_playlist_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordingLog_Step.ProtoReflect.Descriptor instead.
+func (*RecordingLog_Step) Descriptor() ([]byte, []int) {
+	return file_tombola_playlist_v1_playlist_proto_rawDescGZIP(), []int{7, 0}
+}
+
+func (x *RecordingLog_Step) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *RecordingLog_Step) GetAt() uint64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *RecordingLog_Step) GetOn() bool {
+	if x != nil {
+		return x.On
+	}
+	return false
+}
+
+func (x *RecordingLog_Step) GetRenditions() string {
+	if x != nil {
+		return x.Renditions
+	}
+	return ""
 }
 
 var File_tombola_playlist_v1_playlist_proto protoreflect.FileDescriptor
@@ -847,7 +1049,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xf5\x03\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xbd\x04\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -863,7 +1065,25 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\n" +
 	"from_parts\x18\v \x01(\rR\tfromParts\x12A\n" +
 	"\vwithdrawals\x18\f \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\vwithdrawals\x123\n" +
-	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\"\xab\x02\n" +
+	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
+	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
+	"\x0eRecordingOrder\x12&\n" +
+	"\x0fchanged_unix_ms\x18\x01 \x01(\x03R\rchangedUnixMs\x12\x0e\n" +
+	"\x02on\x18\x02 \x01(\bR\x02on\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x03 \x01(\tR\n" +
+	"renditions\x12\x14\n" +
+	"\x05first\x18\x04 \x01(\bR\x05first\"\xd0\x01\n" +
+	"\fRecordingLog\x12&\n" +
+	"\x0fchanged_unix_ms\x18\x01 \x01(\x03R\rchangedUnixMs\x12<\n" +
+	"\x05steps\x18\x02 \x03(\v2&.tombola.playlist.v1.RecordingLog.StepR\x05steps\x1aZ\n" +
+	"\x04Step\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x04R\x02at\x12\x0e\n" +
+	"\x02on\x18\x03 \x01(\bR\x02on\x12\x1e\n" +
+	"\n" +
+	"renditions\x18\x04 \x01(\tR\n" +
+	"renditions\"\xab\x02\n" +
 	"\x06Notice\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1c\n" +
@@ -894,32 +1114,37 @@ func file_tombola_playlist_v1_playlist_proto_rawDescGZIP() []byte {
 	return file_tombola_playlist_v1_playlist_proto_rawDescData
 }
 
-var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tombola_playlist_v1_playlist_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tombola_playlist_v1_playlist_proto_goTypes = []any{
-	(*Rung)(nil),       // 0: tombola.playlist.v1.Rung
-	(*Rendition)(nil),  // 1: tombola.playlist.v1.Rendition
-	(*Listing)(nil),    // 2: tombola.playlist.v1.Listing
-	(*Entry)(nil),      // 3: tombola.playlist.v1.Entry
-	(*Access)(nil),     // 4: tombola.playlist.v1.Access
-	(*Change)(nil),     // 5: tombola.playlist.v1.Change
-	(*Notice)(nil),     // 6: tombola.playlist.v1.Notice
-	(*Reading)(nil),    // 7: tombola.playlist.v1.Reading
-	(*Part)(nil),       // 8: tombola.playlist.v1.Part
-	(*Withdrawal)(nil), // 9: tombola.playlist.v1.Withdrawal
+	(*Rung)(nil),              // 0: tombola.playlist.v1.Rung
+	(*Rendition)(nil),         // 1: tombola.playlist.v1.Rendition
+	(*Listing)(nil),           // 2: tombola.playlist.v1.Listing
+	(*Entry)(nil),             // 3: tombola.playlist.v1.Entry
+	(*Access)(nil),            // 4: tombola.playlist.v1.Access
+	(*Change)(nil),            // 5: tombola.playlist.v1.Change
+	(*RecordingOrder)(nil),    // 6: tombola.playlist.v1.RecordingOrder
+	(*RecordingLog)(nil),      // 7: tombola.playlist.v1.RecordingLog
+	(*Notice)(nil),            // 8: tombola.playlist.v1.Notice
+	(*Reading)(nil),           // 9: tombola.playlist.v1.Reading
+	(*RecordingLog_Step)(nil), // 10: tombola.playlist.v1.RecordingLog.Step
+	(*Part)(nil),              // 11: tombola.playlist.v1.Part
+	(*Withdrawal)(nil),        // 12: tombola.playlist.v1.Withdrawal
 }
 var file_tombola_playlist_v1_playlist_proto_depIdxs = []int32{
-	1, // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
-	2, // 1: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
-	0, // 2: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
-	3, // 3: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
-	8, // 4: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
-	9, // 5: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
-	4, // 6: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	1,  // 0: tombola.playlist.v1.Listing.renditions:type_name -> tombola.playlist.v1.Rendition
+	2,  // 1: tombola.playlist.v1.Entry.listing:type_name -> tombola.playlist.v1.Listing
+	0,  // 2: tombola.playlist.v1.Change.ladder:type_name -> tombola.playlist.v1.Rung
+	3,  // 3: tombola.playlist.v1.Change.entries:type_name -> tombola.playlist.v1.Entry
+	11, // 4: tombola.playlist.v1.Change.parts:type_name -> tombola.playlist.v1.Part
+	12, // 5: tombola.playlist.v1.Change.withdrawals:type_name -> tombola.playlist.v1.Withdrawal
+	4,  // 6: tombola.playlist.v1.Change.access:type_name -> tombola.playlist.v1.Access
+	7,  // 7: tombola.playlist.v1.Change.recording_log:type_name -> tombola.playlist.v1.RecordingLog
+	10, // 8: tombola.playlist.v1.RecordingLog.steps:type_name -> tombola.playlist.v1.RecordingLog.Step
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_playlist_proto_init() }
@@ -934,7 +1159,7 @@ func file_tombola_playlist_v1_playlist_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_playlist_v1_playlist_proto_rawDesc), len(file_tombola_playlist_v1_playlist_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
