@@ -73,6 +73,8 @@ type Broadcast struct {
 	clock     captureClock
 	stall     stallWatch
 	backlog   backlog
+	// droppedDates has those of the last segments that could not begin the broadcast.
+	droppedDates []uint64
 	// onAir says that the broadcast has started, and rivalled that another was on air when its encoder came.
 	onAir, rivalled bool
 	// startRefused, if set, is why it never will, and dropped why its last segment did not.

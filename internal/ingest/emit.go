@@ -79,6 +79,8 @@ type datedChunk struct {
 	// ingested is when a whole segment's 6 s began, or zero if they have not. unread is how long it had lain unread by then.
 	ingested time.Time
 	unread   time.Duration
+	// overlaps says that it must be a gap, since another gateway has listed its first frames.
+	overlaps bool
 }
 
 // emit takes each chunk from the cutter, whatever the encoder's role.
@@ -92,6 +94,8 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 		err = b.startRefused
 	case !b.onAir:
 		err = b.takeOffAir(b.paceAndDate(c))
+	case b.upload.placedMs > sameCutMs:
+		err = b.passPlaced(c)
 	case c.Header != nil:
 		b.abandon(errAbandoned)
 		err = b.launch(b.paceAndDate(c))
@@ -166,7 +170,7 @@ func (b *Broadcast) launch(c datedChunk) error {
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
 	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
-	f.part, f.noted = b.upload.newPart(), b.upload.resumed
+	f.part, f.noted, f.overlaps = b.upload.newPart(), b.upload.resumed, c.overlaps
 	if c.Last {
 		f.memory = b.held.Split(len(c.Data))
 		b.place(f)

@@ -40,6 +40,8 @@ type Flight struct {
 	accepted, refused atomic.Bool
 	// noted says that a try may have started its position's deadline.
 	noted bool
+	// overlaps is that of its datedChunk.
+	overlaps bool
 
 	// The broadcast's lock guards these. The last three are set with the trailer.
 	header        proof.Header

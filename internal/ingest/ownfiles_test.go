@@ -214,3 +214,30 @@ func TestAClockMakesNoGapsThoughMostOfItsStepsAreOneSecond(t *testing.T) {
 		})
 	}
 }
+
+func TestALostLastFileIsAGapWhateverItsName(t *testing.T) {
+	for _, names := range [][]int{{0, 1}, {0, 1, 2, 0}, {500, 502, 504}} {
+		withUploads(t, func(u *uploads) {
+			last, closing := len(names)-1, "#EXTM3U\n"
+			for i, name := range names {
+				if closing += fmt.Sprintf("%d.ts\n", name); i < last {
+					u.ok(name, piece(i, 2000))
+				}
+				time.Sleep(2 * time.Second)
+			}
+			u.okAs("index.m3u8", []byte(closing+"#EXT-X-ENDLIST\n"))
+			assert.Equal(u.t, []proof.Position{proof.Position(len(names))}, u.ends, "%v", names)
+			assert.Equal(u.t, http.StatusGone, u.put(names[last], piece(last, 2000)).Code, "%v", names)
+		})
+	}
+}
+
+func TestALateFirstFileUnderTheSameIDIsNotListedAfterTheOthers(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		for _, number := range []int{1, 2, 3, 0, 4} {
+			assert.Equal(u.t, number == 0, u.as("1", number, number) == http.StatusGone, "file %d", number)
+			time.Sleep(2 * time.Second)
+		}
+		assert.Equal(u.t, []proof.Position{0, 1, 2, 3}, u.positions())
+	})
+}

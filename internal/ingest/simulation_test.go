@@ -186,9 +186,10 @@ func (r *pacedReader) Read(p []byte) (int, error) {
 	if len(r.data) == 0 {
 		return 0, io.EOF
 	}
-	r.due = r.due.Add(r.pause)
+	whole := min(r.piece, len(r.data))
+	n := copy(p, r.data[:whole])
+	r.due = r.due.Add(r.pause * time.Duration(n) / time.Duration(whole))
 	time.Sleep(time.Until(r.due))
-	n := copy(p, r.data[:min(r.piece, len(r.data))])
 	r.data = r.data[n:]
 	return n, nil
 }
@@ -236,6 +237,11 @@ func (s *simulation) check() (broken []string) {
 	for position, shown := range s.shown {
 		if len(shown.frames) > 0 && shown.frames[0] <= last {
 			fail("position %d is out of order, or lists frames again", position)
+		}
+		if before := s.shown[max(position-1, 0)].frames; len(shown.frames) > 0 && len(before) > 0 && position > 0 {
+			if lost := shown.frames[0] - last - 1; lost > 0 && shown.frames[0]/(1000*simFPS) == last/(1000*simFPS) {
+				fail("%d frames before position %d are neither listed nor a gap", lost, position)
+			}
 		}
 		if len(shown.frames) > 0 {
 			last = shown.frames[len(shown.frames)-1]
@@ -331,6 +337,14 @@ func TestUploadsThroughFaultsAreListedOnceInOrderAndAnsweredTruly(t *testing.T) 
 
 func TestUploadsAreListedOrGapsInTimeThoughGatewaysLoseEachOther(t *testing.T) {
 	playSeeds(t, (*simulation).sendFilms, cutFromPeers, cutFromPeers, cutFromPeers, outage, pause, kill)
+}
+
+func TestLongUploadsThroughFaultsLoseNoFrameWithoutAGap(t *testing.T) {
+	playSeeds(t, func(s *simulation) {
+		e := s.newEncoder(0)
+		e.files, e.length, e.streams = 6, among[time.Duration](s.dice, 5, 8)*time.Second, !s.oneIn(4)
+		s.send(e)
+	}, outage, pause, pause, kill, cutFromLedger, drain)
 }
 
 func playSeeds(t *testing.T, send func(*simulation), kinds ...faultKind) {

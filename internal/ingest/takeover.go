@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
@@ -24,6 +25,8 @@ const (
 	rivalCheck  = 250 * time.Millisecond
 	// silentAfter is longer than input is ever left unread.
 	silentAfter = 400 * time.Millisecond
+	// maxDroppedGaps is a minute of segments. A playlist has ended by then.
+	maxDroppedGaps = 30
 	// electionTime is how long a newcomer asks who is on air.
 	electionTime = 2500 * time.Millisecond
 )
@@ -59,6 +62,7 @@ func (b *Broadcast) takeOver(c datedChunk) error {
 	err := b.startWith(c, b.arrive)
 	switch notYet := b.mayStartLater(err); {
 	case err == nil:
+		b.makeGapsOfDropped()
 		return b.launch(c)
 	case errors.Is(err, errStandby):
 		b.tell(err)
@@ -71,7 +75,7 @@ func (b *Broadcast) takeOver(c datedChunk) error {
 		if errors.Is(err, playlist.ErrStale) {
 			err = errStaleStart
 		}
-		b.dropped = err
+		b.dropped, b.droppedDates = err, append(b.droppedDates[max(len(b.droppedDates)+1-maxDroppedGaps, 0):], c.Header.Time)
 		b.tell(err)
 		b.server.Troubles.note(b.channel, err, "dropped a segment that cannot begin a broadcast", "protocol", b.request.Protocol, "remote", b.request.Remote)
 	default:
@@ -79,6 +83,22 @@ func (b *Broadcast) takeOver(c datedChunk) error {
 		b.stop(err)
 	}
 	return b.startRefused
+}
+
+// makeGapsOfDropped gives positions to the segments that could not begin the broadcast, if they have left a hole in a playlist that goes on.
+func (b *Broadcast) makeGapsOfDropped() {
+	dates := b.droppedDates
+	if b.droppedDates = nil; len(dates) == 0 {
+		return
+	}
+	view := b.server.ReadPlaylist(b.ctx, b.channel, rivalCheck)
+	if view == nil || len(view.Entries) == 0 {
+		return
+	}
+	// Each position that is still to be shown covers one more segment.
+	newest, pending := &view.Entries[len(view.Entries)-1], b.Progress().Next-min(b.Progress().Next, view.Next())
+	covered := newest.Time + uint64(newest.DurationMs)/2 + uint64(pending)*uint64(deadlines.SegmentLength.Milliseconds())
+	b.SkipPositions(len(slices.DeleteFunc(dates, func(date uint64) bool { return date <= covered })))
 }
 
 // startWith is a stream's one way on air. first is the segment that it will begin with, and why is asked once that has passed its preview.

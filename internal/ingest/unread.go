@@ -114,9 +114,11 @@ func (e *excuse) discount(costMs int, now Arrival, realTime bool) int {
 
 const causeUnread = "this gateway was paused or short of CPU, or was waiting to start the broadcast, and read it too late; the encoder is not at fault"
 
-// blame corrects the cause of a gap that lying unread has made.
+// blame corrects the cause of a gap that lying unread, or a change of owner, has made.
 func (f *Flight) blame() {
-	if f.Result.Gap && f.unread > deadlines.Gap/2 {
+	if f.Result.Gap && f.overlaps {
+		f.Result.Cause = "its gateway failed in the middle of the upload; the encoder is not at fault"
+	} else if f.Result.Gap && f.unread > deadlines.Gap/2 {
 		f.Result.Cause = causeUnread
 	}
 }

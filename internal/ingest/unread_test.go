@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 )
@@ -100,6 +102,43 @@ func TestASegmentIsDatedByItsArrivalThoughItsBroadcastWasSlowToStart(t *testing.
 				sent = sent.Add(time.Duration(s.Source.DurationMs) * time.Millisecond)
 				assert.WithinDuration(t, sent, s.Ingested, 200*time.Millisecond, "after a wait of %s", wait)
 			}
+		})
+	}
+}
+
+// A staleRefuser is a playlist group whose channel was on air until a moment ago, or still is.
+type staleRefuser struct {
+	*pipeline
+	lastListed func() time.Time
+}
+
+func (r staleRefuser) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	if s.Unread > playlist.UnreadLimit {
+		return playlist.Broadcast{}, playlist.ErrStale
+	}
+	return r.pipeline.Start(ctx, s)
+}
+
+func (r staleRefuser) ReadPlaylist(context.Context, string) (*playlist.View, error) {
+	began := uint64(r.lastListed().UnixMilli()) - 2000
+	return &playlist.View{Entries: []playlist.Entry{{DurationMs: 2000, Listing: playlist.Listing{Time: began}}}}, nil
+}
+
+func TestSegmentsThatLayUnreadBeforeTheirBroadcastBeganAreGapsUnlessAnotherWasOnAir(t *testing.T) {
+	for _, otherOnAir := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			p, _ := watched()
+			connected := time.Now()
+			group := staleRefuser{p, func() time.Time { return connected }}
+			if otherOnAir {
+				group.lastListed = time.Now
+			}
+			server, stream := ingest.NewServer(group), holdUp(piece(0, 12_000), 1300*time.Millisecond, 5500*time.Millisecond)
+			server.Slept = stream.slept
+			require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, stream), "lay unread")
+			require.Len(t, p.listed(), 4)
+			require.Equal(t, otherOnAir, p.listed()[0].Source.Position == 0)
+			require.Equal(t, !otherOnAir, p.listed()[0].Source.Position == 2)
 		})
 	}
 }

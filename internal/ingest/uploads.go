@@ -15,6 +15,9 @@ import (
 
 // This file feeds a broadcast whose stream comes in files.
 
+// Two cuts of a file that are within sameCutMs have no frame between them.
+const sameCutMs = 3
+
 // ErrReleased stops a broadcast whose feeder has no more use for it. Nothing is amiss, and its playlist is left as it is.
 var ErrReleased = errors.New("the broadcast is no longer cut here")
 
@@ -38,6 +41,8 @@ type uploadFeed struct {
 	undescribed *uploadPart
 	// resumed says that the file has its positions already.
 	resumed bool
+	// placedMs is how much more of the file has positions from an earlier owner.
+	placedMs uint32
 }
 
 // An uploadPart says which upload a flight's segment is from. That is final once described is closed, a moment after the segment's end.
@@ -63,6 +68,24 @@ func (s *Server) Join(ctx context.Context, r Request, broadcast playlist.Broadca
 // BeginUpload says that the frames from now on are another file's. onFlight is told of each of its segments as that ends.
 func (b *Broadcast) BeginUpload(serial uint64, onFlight func(*Flight)) {
 	b.upload.next, b.upload.onFlight = playlist.UploadPart{Epoch: b.request.UploadEpoch, Serial: serial}, onFlight
+	b.upload.placedMs = 0
+}
+
+// SkipPlaced follows BeginUpload, and leaves out the start of the file.
+func (b *Broadcast) SkipPlaced(placed playlist.Placed) {
+	b.upload.next.Index, b.upload.placedMs = placed.Parts, placed.Ms
+}
+
+// passPlaced drops a whole segment of that start. One that reaches past it becomes a gap, since some of its frames have been listed.
+func (b *Broadcast) passPlaced(c segmenter.Chunk) error {
+	if left := b.upload.placedMs; c.Ms <= left+sameCutMs {
+		b.upload.placedMs -= min(left, c.Ms)
+		return nil
+	}
+	b.upload.placedMs = 0
+	overdue := b.paceAndDate(c)
+	overdue.ingested, overdue.overlaps = time.Now().Add(-deadlines.Gap), true
+	return b.launch(overdue)
 }
 
 // AddUploadSoFar adds the frames of an unfinished upload, from an index on, and advances.

@@ -41,8 +41,8 @@ func (r *request) readPlaylist(name string) (ended bool, err error) {
 	for lines.Scan() {
 		if line := strings.TrimSpace(lines.Text()); line == "#EXT-X-ENDLIST" {
 			ended = true
-		} else if !strings.HasPrefix(line, "#") {
-			r.name.setFile(path.Join(path.Dir(name), line))
+		} else if !strings.HasPrefix(line, "#") && r.name.setFile(path.Join(path.Dir(name), line)) {
+			r.lastFiles = append(r.lastFiles[max(len(r.lastFiles)-playlist.RememberedUploads, 0):], r.name.describe())
 		}
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
@@ -132,7 +132,7 @@ func (c *channel) end(f *file, number uint64) error {
 	if broadcast.Number != number {
 		return nil
 	}
-	broadcast.Next += proof.Position(c.history.missingAtEnd(&f.named))
+	broadcast.Next += proof.Position(c.history.missingAtEnd(f.lastFiles))
 	err := c.server.End(f.ctx, c.name, broadcast)
 	if errors.Is(err, playlist.ErrFenced) {
 		return errNotOnAir

@@ -52,6 +52,7 @@ func (c *channel) join(f *file) (reply, error) {
 	if f.readLate || c.server.Unread(f.Came) > overtaking {
 		c.backlogSeen = time.Now()
 	}
+	c.dropHead() // Its last frames go before the gaps.
 	c.broadcast.SkipPositions(c.history.missing(&f.described, f.arrival.at))
 	return c.add(f), nil
 }
@@ -114,6 +115,8 @@ func (c *channel) repeat(f *file, e *entry) (reply, error) {
 	switch {
 	case e.answer == nil && e.Resumable:
 		return c.resume(f, e)
+	case e.isUnfinished() && e.Placed.Parts > 0 && e == c.history.cursor():
+		return c.cutRest(f, e)
 	case e.answer != nil && e.answer.void() && e == c.history.cursor():
 		c.history.entries = c.history.entries[:len(c.history.entries)-1]
 		return c.add(f), nil
@@ -143,6 +146,22 @@ func (c *channel) resume(f *file, e *entry) (reply, error) {
 	c.cutSerial = max(c.cutSerial, e.Serial)
 	c.beginFile(b, f, e)
 	b.InPositions(e.At, func() { c.cut(b, f, e, 0) })
+	return e.reply(false), nil
+}
+
+// cutRest lists the part of a file for which an earlier owner took no position.
+func (c *channel) cutRest(f *file, e *entry) (reply, error) {
+	if err := c.goOn(f); err != nil {
+		return reply{}, err
+	}
+	if e.File.Hash == 0 {
+		e.File, e.arrived, c.history.heard = f.described, f.arrival.at, f.arrival.at
+	}
+	c.cutSerial = e.Serial
+	c.beginFile(c.broadcast, f, e)
+	e.answer.outcome = outcome{err: errMoved, inDoubt: true, placed: true} // Only the group knows what became of its start.
+	c.broadcast.SkipPlaced(e.Placed)
+	c.cut(c.broadcast, f, e, 0)
 	return e.reply(false), nil
 }
 

@@ -124,6 +124,9 @@ func (h *history) add(e *entry, now time.Time) {
 	}
 }
 
+// isUnfinished reports whether an earlier epoch took positions for only the start of the file.
+func (e *entry) isUnfinished() bool { return e.inherited && e.answer == nil && e.Parts == 0 }
+
 func (e *entry) dropRenditions() {
 	if e.answer != nil {
 		e.answer.dropRenditions()
@@ -260,7 +263,8 @@ func (h *history) endedByOrder() bool { return !h.onAir && h.obeyed == h.broadca
 func (h *history) update(uploads *playlist.Uploads) {
 	for _, record := range uploads.Records {
 		if i := slices.IndexFunc(h.entries, func(e *entry) bool { return e.Serial == record.Serial }); i >= 0 {
-			h.entries[i].Resumable, h.entries[i].At = record.Resumable, record.At
+			e := h.entries[i]
+			e.Resumable, e.At, e.Placed, e.Parts = record.Resumable, record.At, record.Placed, record.Parts
 		}
 	}
 }

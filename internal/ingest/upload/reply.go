@@ -88,7 +88,7 @@ func (c *channel) awaitOutcome(f *file, r reply) (_ outcome, err error) {
 	switch {
 	case err != nil:
 		return outcome{}, err
-	case record == nil && ingest.LostPosition(own.err):
+	case (record == nil || record.Parts == 0 && !passed) && ingest.LostPosition(own.err):
 		return outcome{}, errMoved // It is routed again, as if its sender had retried.
 	case record == nil && passed && r.retry:
 		return outcome{}, errTooLate(f, fmt.Sprintf("failed before (%s)", own.err))
@@ -100,6 +100,8 @@ func (c *channel) awaitOutcome(f *file, r reply) (_ outcome, err error) {
 		return outcome{partial: record.Partial, segments: int(record.Parts), last: record.Next - 1}, nil
 	case record.Gap:
 		return outcome{}, ingest.Gap("the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next")
+	case record.Parts == 0 && !passed:
+		return outcome{}, errNotShown // A retry may yet list its rest.
 	}
 	return outcome{}, errTooLate(f, "is not listed whole")
 }
@@ -129,10 +131,10 @@ func (c *channel) awaitRecord(f *file, serial uint64) (_ *playlist.UploadRecord,
 		}
 		records := uploads.Records
 		i := slices.IndexFunc(records, func(r playlist.UploadRecord) bool { return r.Serial == serial && sameFile(&r.File, &f.described) })
-		if i < 0 {
-			return nil, len(records) > 0 && records[len(records)-1].Serial > serial, nil
+		if passed = len(records) > 0 && records[len(records)-1].Serial > serial; i < 0 {
+			return nil, passed, nil
 		} else if !records[i].Pending {
-			return &records[i], false, nil
+			return &records[i], passed || !uploads.OnAir, nil
 		}
 	}
 	return nil, false, errNotShown

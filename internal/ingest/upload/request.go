@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -31,8 +32,9 @@ type request struct {
 	role role
 	// name is the file's, or that of the playlist's last file.
 	name name
-	// closing says that it is a playlist.
-	closing bool
+	// closing says that it is a playlist, and lastFiles has the last that this names.
+	closing   bool
+	lastFiles []playlist.UploadFile
 	// unsized says that the sender did not state a length, and so may be making the file as it goes.
 	unsized bool
 	// leftover says that its sender has been sent away, and waits for no answer.

@@ -187,7 +187,7 @@ func (h *history) hasSkipped(f *playlist.UploadFile, arrived, now time.Time) boo
 	}
 	// An encoder that restarts counts from 0 or 1. But it does not do so a moment after its only file, and its old numbers do not go on.
 	justOvertaken := len(run) == 1 && arrived.Sub(run[0].arrived) < dueSlack
-	return h.mayBeLateFirst(f, arrived) && (justOvertaken || h.moved.After(arrived))
+	return h.mayBeLateFirst(f, arrived) && (hasID(f) || justOvertaken || h.moved.After(arrived))
 }
 
 // endedWithout reports whether a file is one of those that its closing playlist has made gaps of.
@@ -196,7 +196,9 @@ func (h *history) endedWithout(f *playlist.UploadFile) bool {
 		return false
 	}
 	last := &h.entries[len(h.entries)-1].File
-	return f.Number > last.Number && f.Number-last.Number <= h.unsent && comesAfter(last, f)
+	byNumber := f.Number > last.Number && f.Number-last.Number <= h.unsent
+	byTime := !resetsClock(last, f) && f.Begin.Sub(last.End) <= time.Duration(h.unsent-1)*length(last)+near
+	return (byNumber || byTime) && comesAfter(last, f)
 }
 
 // precedesRun reports whether a file looks like one that the sender on air made before the oldest that is remembered.

@@ -34,8 +34,12 @@ func fitsACount(before *entry, f *playlist.UploadFile, arrived time.Time) bool {
 		return f.Number > last.Number
 	}
 	late := arrived.Sub(before.arrived) - time.Duration(min(f.Number-last.Number, 1<<20))*length(f)
-	beginsACount := before.First && last.Number <= 1 && last.Stem == last.Pattern // A clock seldom begins so.
-	return late >= -tolerance(f) && (late <= tolerance(f) || beginsACount)
+	return late >= -tolerance(f) && (late <= tolerance(f) || before.beginsACount())
+}
+
+// beginsACount reports whether a file is a broadcast's first, and named as a clock's first seldom is.
+func (e *entry) beginsACount() bool {
+	return e.First && e.File.Number <= 1 && e.File.Stem == e.File.Pattern
 }
 
 // mayBeAClock reports whether the numbers, up to a later file's, have kept up with the seconds of their media.
@@ -52,9 +56,25 @@ func (h *history) mayBeAClock(f *playlist.UploadFile) bool {
 func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 	count := h.missingAfter(h.cursor(), f, arrived)
 	if h.waived != nil {
-		count = min(count, h.missingAfter(h.waived, f, arrived))
+		return min(count, h.missingAfter(h.waived, f, arrived))
+	}
+	if count == 0 && h.cursor().needsGapBefore(f, arrived) {
+		return 1
 	}
 	return count
+}
+
+// needsGapBefore reports whether the rest of a file is missing when the next comes, and has no position.
+func (e *entry) needsGapBefore(next *playlist.UploadFile, arrived time.Time) bool {
+	switch {
+	case !e.isUnfinished() && e.File.Hash != 0:
+		return false
+	case !e.Pending && !e.Gap:
+		return true
+	case resetsClock(&e.File, next):
+		return arrived.Sub(e.arrived)-length(next) > near
+	}
+	return next.Begin.Sub(e.File.Begin)-time.Duration(e.Placed.Ms)*time.Millisecond > shortestFile
 }
 
 // missingAfter returns how many files lie between two: as many as their numbers show, if time shows a hole too.
@@ -110,13 +130,26 @@ func (h *history) lateness(arrived time.Time) (late time.Duration) {
 	return late
 }
 
-// missingAtEnd returns how many files follow the cursor, up to the last that a closing playlist names.
-func (h *history) missingAtEnd(last *playlist.UploadFile) int {
+// missingAtEnd returns how many files follow the cursor, up to the last that a closing playlist names. That may no longer name the cursor.
+func (h *history) missingAtEnd(named []playlist.UploadFile) int {
 	cursor := h.cursor()
-	if cursor == nil || !h.countsFiles() || !signsOf(&cursor.File, last).has(sameAddress) || last.Number < cursor.File.Number {
+	if cursor == nil || len(named) == 0 {
 		return 0
 	}
-	return int(min(last.Number-cursor.File.Number, playlist.RememberedUploads))
+	for i, f := range slices.Backward(named) {
+		if signsOf(&cursor.File, &f).has(sameAddress) && f.Number == cursor.File.Number {
+			return len(named) - 1 - i
+		}
+	}
+	last := &named[len(named)-1]
+	if !h.countsFiles() && !cursor.beginsACount() || !signsOf(&cursor.File, last).has(sameAddress) {
+		return 0
+	}
+	count := last.Number - cursor.File.Number
+	if last.Number < cursor.File.Number {
+		count += h.highestNumber() + 1
+	}
+	return int(min(count, playlist.RememberedUploads))
 }
 
 // madeAfter returns how long after an earlier file one of the same sender ends, in real time.

@@ -111,6 +111,9 @@ func comesAfter(last, f *playlist.UploadFile) bool {
 	}
 	missing := time.Duration(min(number-last.Number-1, 1<<20))
 	least, most := max(missing-maxLost, 0)*shortestFile-tolerance(last), near+missing*max(longestFile, length(last))
+	if last.Hash == 0 {
+		most += longestFile // Its end is not known.
+	}
 	fewMissing := missing <= playlist.RememberedUploads || namedSeconds(last, f) <= longestWrapSkip
 	return resetsClock(last, f) && fewMissing || gap.Abs() <= tolerance(last) || least <= gap && gap <= most
 }

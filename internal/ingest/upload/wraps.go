@@ -40,16 +40,20 @@ func (h *history) missingAtWrap(before *entry, f *playlist.UploadFile, arrived t
 	if f.Number > before.File.Number || !h.countsFiles() {
 		return 0
 	}
-	highest := before.File.Number
-	for _, e := range h.run() {
-		highest = max(highest, e.File.Number)
-	}
+	highest := max(before.File.Number, h.highestNumber())
 	byNumber := highest - before.File.Number + f.Number
 	byTime, punctual := filesBetween(before, f, arrived)
 	if punctual && !h.hasWrappedFrom(highest) && byTime <= byNumber+maxOvertaken {
 		return byTime
 	}
 	return min(byNumber, byTime)
+}
+
+func (h *history) highestNumber() (highest uint64) {
+	for _, e := range h.run() {
+		highest = max(highest, e.File.Number)
+	}
+	return highest
 }
 
 // hasWrappedFrom reports whether a file 0 has come right after this number, so that no higher one is ever used.

@@ -161,7 +161,7 @@ func (ch *channel) show(version uint32, shown func(*Entry)) {
 		s.entry.Time, s.entry.Private = ch.shown.date(&s.entry, version), ch.bar.Access.Private
 		ch.showLastParts(s, version)
 		ch.shown.add(&s.entry, s.source)
-		ch.recordShown(s)
+		ch.recordShown(s, version)
 		ch.noteFate(s)
 		shown(&s.entry)
 	}

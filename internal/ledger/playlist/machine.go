@@ -206,6 +206,9 @@ func (m *Machine) runOn(ch *channel, cmd *pb.Command, hour uint32, out *Outcome)
 			return run()
 		}
 		if m.version >= version7 {
+			if ch.endsEarlyTooLate(seg) {
+				return Result{Refusal: ErrNotOwner}
+			}
 			defer ch.locateUpload(seg)
 		}
 		return ch.takeUploadPart(m.now, cmd, seg, run)

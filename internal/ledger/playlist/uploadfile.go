@@ -62,6 +62,8 @@ type UploadRecord struct {
 	Gap, Partial bool
 	// Next is the position after its last part, once that has one. It is 0 before version 7.
 	Next proof.Position
+	// Placed is how much of it has positions. The group stores only what is shown, and that from version 7.
+	Placed Placed
 
 	// The rest are worked out for each answer. Age is the time since it arrived.
 	Age time.Duration
@@ -70,6 +72,16 @@ type UploadRecord struct {
 	// Resumable says that no part is decided, so that a new owner can list it from the position At.
 	Resumable bool
 	At        proof.Position
+}
+
+// Placed measures the first parts of an upload.
+type Placed struct{ Parts, Ms uint32 }
+
+// add counts a slot's part. Any that are missing before it count as long as they can be, so that no frame is listed twice.
+func (p *Placed) add(s *slot) {
+	if index := s.binding.index; index >= p.Parts {
+		p.Parts, p.Ms = index+1, p.Ms+(index-p.Parts)*proof.MaxDurationMs+s.entry.DurationMs
+	}
 }
 
 // Whole reports whether all of the upload is listed.

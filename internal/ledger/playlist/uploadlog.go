@@ -165,6 +165,7 @@ func (ch *channel) describeUpload(now Time, stored *storedUpload) UploadRecord {
 			continue
 		}
 		r.Pending, decided = true, decided || s.decided
+		r.Placed.add(s)
 		if s.binding.index == 0 {
 			r.Resumable, r.At = true, s.entry.Position
 		}
@@ -200,6 +201,12 @@ func (ch *channel) takeUploadPart(now Time, cmd *pb.Command, seg *segment, run f
 	ch.recordUploadPart(seg, now-min(now, age))
 	ch.uploadLog.heard = now
 	return result
+}
+
+// endsEarlyTooLate reports whether an earlier owner would end a leased part before its time, in mid-file. The next owner goes on from where that was to end.
+func (ch *channel) endsEarlyTooLate(seg *segment) bool {
+	s := ch.slot(seg.Position)
+	return s != nil && s.leased() && seg.Part.Epoch != ch.uploadLog.epoch && !seg.Part.Last && seg.DurationMs < s.entry.DurationMs
 }
 
 // locateUpload notes where an upload ends, if the segment is its last part and has that position.
@@ -258,12 +265,15 @@ func (ch *channel) recordUploadPart(seg *segment, arrived Time) {
 }
 
 // recordShown counts a position that viewers can now see.
-func (ch *channel) recordShown(s *slot) {
+func (ch *channel) recordShown(s *slot, version uint32) {
 	i, found := ch.uploadLog.find(s.binding.serial)
 	if !found {
 		return
 	}
 	r := &ch.uploadLog.records[i]
+	if version >= version7 {
+		r.Placed.add(s)
+	}
 	if s.entry.Gap() {
 		r.Gap = true
 		return

@@ -60,14 +60,14 @@ func bindingOf(m *pb.UploadPart) binding { return binding{m.GetSerial(), m.GetEp
 func (r UploadRecord) proto() *pb.UploadRecord {
 	return &pb.UploadRecord{
 		Serial: r.Serial, Broadcast: r.Broadcast, File: r.File.proto(), First: r.First, Parts: r.Parts, Listed: r.Listed, Gap: r.Gap, Partial: r.Partial, Next: uint64(r.Next),
-		AgeMs: uint64(r.Age.Milliseconds()), Pending: r.Pending, Resumable: r.Resumable, At: uint64(r.At),
+		AgeMs: uint64(r.Age.Milliseconds()), Pending: r.Pending, Resumable: r.Resumable, At: uint64(r.At), PlacedParts: r.Placed.Parts, PlacedMs: r.Placed.Ms,
 	}
 }
 
 func uploadRecordOf(m *pb.UploadRecord) UploadRecord {
 	return UploadRecord{
 		Serial: m.Serial, Broadcast: m.Broadcast, File: uploadFileOf(m.File), First: m.First, Parts: m.Parts, Listed: m.Listed, Gap: m.Gap, Partial: m.Partial, Next: proof.Position(m.Next),
-		Age: milliseconds(m.AgeMs), Pending: m.Pending, Resumable: m.Resumable, At: proof.Position(m.At),
+		Age: milliseconds(m.AgeMs), Pending: m.Pending, Resumable: m.Resumable, At: proof.Position(m.At), Placed: Placed{m.PlacedParts, m.PlacedMs},
 	}
 }
 

@@ -10,3 +10,10 @@ A first file that lay unread for too long had also been refused in the words of 
 **Test.** `TestALastFileThatItsClosingPlaylistMadeAGapIsNotListedAfterThat`.
 
 **Cost.** None. It begins with version 7, whose records say where they end.
+
+**Two more of the kind,** from the same tester.
+
+| What happened | Fix | Test |
+|---|---|---|
+| Lost last files got no gap if the numbers wrapped there, were a clock's, or only one file had come | They are counted in the closing playlist itself, from the last file that was taken | `TestALostLastFileIsAGapWhateverItsName` |
+| A file 0 that came after files 1 to 3 was taken for a restart, and listed after them | Under the same id it has been passed over | `TestALateFirstFileUnderTheSameIDIsNotListedAfterTheOthers` |

@@ -504,16 +504,18 @@ func (x *UploadPart) GetLast() bool {
 }
 
 type UploadRecord struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Serial    uint64                 `protobuf:"varint,1,opt,name=serial" json:"serial,omitempty"`
-	Broadcast uint64                 `protobuf:"varint,2,opt,name=broadcast" json:"broadcast,omitempty"`
-	File      *UploadFile            `protobuf:"bytes,3,opt,name=file" json:"file,omitempty"`
-	First     bool                   `protobuf:"varint,4,opt,name=first" json:"first,omitempty"`
-	Parts     uint32                 `protobuf:"varint,5,opt,name=parts" json:"parts,omitempty"`
-	Listed    uint32                 `protobuf:"varint,6,opt,name=listed" json:"listed,omitempty"`
-	Gap       bool                   `protobuf:"varint,7,opt,name=gap" json:"gap,omitempty"`
-	Partial   bool                   `protobuf:"varint,8,opt,name=partial" json:"partial,omitempty"`
-	Next      uint64                 `protobuf:"varint,14,opt,name=next" json:"next,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Serial      uint64                 `protobuf:"varint,1,opt,name=serial" json:"serial,omitempty"`
+	Broadcast   uint64                 `protobuf:"varint,2,opt,name=broadcast" json:"broadcast,omitempty"`
+	File        *UploadFile            `protobuf:"bytes,3,opt,name=file" json:"file,omitempty"`
+	First       bool                   `protobuf:"varint,4,opt,name=first" json:"first,omitempty"`
+	Parts       uint32                 `protobuf:"varint,5,opt,name=parts" json:"parts,omitempty"`
+	Listed      uint32                 `protobuf:"varint,6,opt,name=listed" json:"listed,omitempty"`
+	Gap         bool                   `protobuf:"varint,7,opt,name=gap" json:"gap,omitempty"`
+	Partial     bool                   `protobuf:"varint,8,opt,name=partial" json:"partial,omitempty"`
+	Next        uint64                 `protobuf:"varint,14,opt,name=next" json:"next,omitempty"`
+	PlacedParts uint32                 `protobuf:"varint,15,opt,name=placed_parts,json=placedParts" json:"placed_parts,omitempty"`
+	PlacedMs    uint32                 `protobuf:"varint,16,opt,name=placed_ms,json=placedMs" json:"placed_ms,omitempty"`
 	// Only an answer has these.
 	AgeMs     uint64 `protobuf:"varint,9,opt,name=age_ms,json=ageMs" json:"age_ms,omitempty"`
 	Pending   bool   `protobuf:"varint,10,opt,name=pending" json:"pending,omitempty"`
@@ -614,6 +616,20 @@ func (x *UploadRecord) GetPartial() bool {
 func (x *UploadRecord) GetNext() uint64 {
 	if x != nil {
 		return x.Next
+	}
+	return 0
+}
+
+func (x *UploadRecord) GetPlacedParts() uint32 {
+	if x != nil {
+		return x.PlacedParts
+	}
+	return 0
+}
+
+func (x *UploadRecord) GetPlacedMs() uint32 {
+	if x != nil {
+		return x.PlacedMs
 	}
 	return 0
 }
@@ -813,7 +829,7 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x123\n" +
 	"\x04file\x18\x03 \x01(\v2\x1f.tombola.playlist.v1.UploadFileR\x04file\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\rR\x05index\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\xf6\x02\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\xb6\x03\n" +
 	"\fUploadRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x123\n" +
@@ -823,7 +839,9 @@ const file_tombola_playlist_v1_uploads_proto_rawDesc = "" +
 	"\x06listed\x18\x06 \x01(\rR\x06listed\x12\x10\n" +
 	"\x03gap\x18\a \x01(\bR\x03gap\x12\x18\n" +
 	"\apartial\x18\b \x01(\bR\apartial\x12\x12\n" +
-	"\x04next\x18\x0e \x01(\x04R\x04next\x12\x15\n" +
+	"\x04next\x18\x0e \x01(\x04R\x04next\x12!\n" +
+	"\fplaced_parts\x18\x0f \x01(\rR\vplacedParts\x12\x1b\n" +
+	"\tplaced_ms\x18\x10 \x01(\rR\bplacedMs\x12\x15\n" +
 	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\x12\x18\n" +
 	"\apending\x18\n" +
 	" \x01(\bR\apending\x12\x1c\n" +

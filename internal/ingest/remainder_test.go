@@ -1,0 +1,30 @@
+package ingest_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestTheRestOfAStreamedUploadIsListedThoughItsOwnerFailsInMidFile(t *testing.T) {
+	for _, kind := range []faultKind{pause, kill} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newSimNetwork(t, 1)
+			defer n.close()
+			n.expectStatus(http.StatusOK, 0, 0)
+			var background sync.WaitGroup
+			background.Go(func() { time.Sleep(2700 * time.Millisecond); n.inflict(kind, 0, 2*time.Second) })
+			data, g, w := piece(1, 8000), n.gateway(1), httptest.NewRecorder()
+			body := &pacedReader{data, len(data)/80 + 1, 100 * time.Millisecond, time.Now()}
+			g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+key+"/1.ts", body))
+			background.Wait()
+			assert.Regexp(t, "^LLL?g?LL$", n.listings(), "its owner %s: %s", kind, w.Body)
+			assert.GreaterOrEqual(t, len(n.listings()), 5, "its owner %s", kind)
+		})
+	}
+}
