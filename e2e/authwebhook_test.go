@@ -3,14 +3,17 @@ package e2e
 import (
 	"bytes"
 	"net/http"
+	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAnEndHoldsForAStartThatWaitsForTheAuthWebhook(t *testing.T) {
@@ -57,19 +60,34 @@ func TestAnUploadThatMovesIsNotPutToTheAuthWebhookAgain(t *testing.T) {
 func TestAPushReopensNoClosedPlaylistThatTheAuthWebhookRefuses(t *testing.T) {
 	t.Parallel()
 	const symptom = "it went on air unasked"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	h, spec := startHooks(t)
 	spec.Ledgers, spec.Workers = 1, 2
 	n := startNetwork(t, spec)
-	b := n.broadcaster("news", n.Gateways...)
+	welcome, b := n.broadcaster("sport", n.Gateways...), n.broadcaster("news", n.Gateways...)
+	n.requireListed(welcome.push(welcome.next()))
 	n.requireListed(b.push(b.next()))
 	time.Sleep(playlist.Silence)
 	eventually(t, "the playlist to close", func() bool {
 		_, text := httpGet(t, beside(n.Gateways[0].PlaylistURL("news"), "240p.m3u8"))
 		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))
 	})
+	n.requireListed(welcome.push(welcome.next()))
 	h.answer.Store(http.StatusForbidden)
-	require.Error(t, b.next().pushTo(t, b.sender).err, symptom)
+	require.ErrorIs(t, b.next().pushTo(t, b.sender).err, ingest.ErrUnauthorized, symptom)
+}
+
+func TestAnEncoderIsToldOfAnAuthWebhookThatHangs(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Workers, spec.Gateways, spec.Ingests = 1, 2, 6, 1
+	n := startWithIngests(t, spec)
+	var asked atomic.Int64
+	var hang func()
+	hang = func() { asked.Add(1); h.meanwhile.Store(&hang); <-t.Context().Done() }
+	h.meanwhile.Store(&hang)
+	said, err := exec.Command("ffmpeg", "-v", "error", "-nostdin", "-f", "lavfi", "-i", "testsrc2=s=160x90:d=1", "-c:v", "libx264", "-f", "flv",
+		n.Ingests[0].RTMPURL(n.createChannel("news").StreamKey)).CombinedOutput()
+	require.Error(t, err)
+	assert.Contains(t, string(said), "auth webhook")
+	assert.LessOrEqual(t, asked.Load(), int64(3), "each try takes 2 s of the 5")
 }

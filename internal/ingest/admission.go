@@ -13,6 +13,9 @@ import (
 // ErrNoMedia refuses a peer that shook hands and sent no frame.
 var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address takes broadcasts only, so watch by HLS", ErrMalformed)
 
+// admitWithin bounds a handshake's wait for gateways and the auth webhook, however many of them can be asked.
+const admitWithin = 5 * time.Second
+
 // Admit answers a connection's handshake. Its broadcast begins only at its first frame,
 // because a player that was given the ingest address shakes hands just as an encoder does.
 func (s *Server) Admit(ctx context.Context, r *Request) error {
@@ -28,6 +31,9 @@ func (s *Server) Admit(ctx context.Context, r *Request) error {
 	if r.Session != 0 {
 		r.Connection = rand.Uint64() | 1
 	}
+	ctx, timeOut := context.WithCancelCause(ctx)
+	defer timeOut(nil)
+	defer s.AfterAwake(admitWithin, func() { timeOut(context.DeadlineExceeded) })()
 	err = Persist(ctx, func(ctx context.Context) (err error) {
 		r.Ends, err = s.Pipeline.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
 		return err

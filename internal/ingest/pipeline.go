@@ -100,7 +100,7 @@ type Segment struct {
 	Pinned bool
 	// Local says that its encoder is connected to this gateway, which therefore takes it even while it stops.
 	Local bool
-	// Encoder is who sent a segment that a Broadcast has cut.
+	// Encoder is who sent it.
 	Encoder Request
 	// Upload, if set, says which file it is a part of, or returns nil. Ask again once the stream has ended, since more is known then.
 	Upload func() *playlist.UploadPart

@@ -70,6 +70,9 @@ func (s *Sender) Ask(ctx context.Context, path string, body []byte) ([]byte, err
 	for q.askNext(ctx); q.running > 0; {
 		select {
 		case <-ctx.Done():
+			if errors.Is(q.failure, ingest.ErrUnavailable) {
+				return nil, q.failure // It says more than the try that was cut short.
+			}
 			return nil, context.Cause(ctx)
 		case <-q.silence.C:
 			q.askNext(ctx)

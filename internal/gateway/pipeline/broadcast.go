@@ -104,6 +104,7 @@ type broadcastLadder struct {
 	ladder    []proof.Profile
 	// obstructed says that the log has been told why its source is not listed.
 	obstructed atomic.Bool
+	reopening  atomic.Pointer[reopeningCheck]
 }
 
 // asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist knows that ladder,

@@ -153,6 +153,9 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err := cmp.Or(err, p.checkInput(t, t.source)); err != nil {
 		return nil, err
 	}
+	if err := p.approveReopening(ctx, in, channel.Account); err != nil {
+		return nil, err
+	}
 	refusal, err := p.seat(ctx, channel, view)
 	if err == nil && refusal == nil {
 		refusal = p.Admission.Weigh(time.Now(), in.Header.Channel, t.cost())

@@ -103,7 +103,7 @@ func (s *server) submitBody(r *http.Request, from sender, progress *progress) (r
 	}
 	seg := ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
-		Sole: func() bool { return b.sole }, Delegated: s.delegated(), Local: from.local,
+		Sole: func() bool { return b.sole }, Delegated: s.delegated(), Local: from.local, Encoder: from.Request,
 	}
 	if !b.whole {
 		if err := b.date(r, &seg); err != nil {

@@ -20,7 +20,7 @@ import (
 // These tests hold every kind of sender to the same rules, on air and as a standby.
 
 var (
-	primaryKinds = []kind{stream, published, piped, relay(2 * time.Second), uploader(2 * time.Second), uploader(14 * time.Second)}
+	primaryKinds = []kind{stream, published, piped, pushed, relay(2 * time.Second), uploader(2 * time.Second), uploader(14 * time.Second)}
 	backupKinds  = []kind{stream, published, relay(2 * time.Second), relay(10 * time.Second)}
 )
 
@@ -134,9 +134,10 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 				fail(s.primary)
 				time.Sleep(50 * time.Second)
 				s.requireOnAir(s.backup)
-				// The first two show as dead only when some of the missed video is too old to list. See lostvideo_test.go.
+				// These show as dead only when some of the missed video is too old to list. See lostvideo_test.go.
 				switch {
-				case s.primary.protocol == ingest.ProtocolHTTP:
+				case s.primary.protocol == ingest.ProtocolHTTP, s.primary.bare:
+					require.Less(s.t, s.lostVideo(), s.primary.burst+7*time.Second+s.backup.burst)
 				case s.primary.burst > 0 && name == "loses its process":
 					require.Less(s.t, s.lostVideo(), time.Second)
 				default:
@@ -199,7 +200,7 @@ func TestNoStandbyFencesASendingPrimary(t *testing.T) {
 }
 
 func TestEveryStreamReturnsWithTrueDates(t *testing.T) {
-	for _, k := range []kind{stream, published, piped, relay(2 * time.Second)} {
+	for _, k := range streamKinds {
 		withPair(t, k, stream, 0, func(s *story) {
 			lasting(15*time.Second, s.primary.silent.Store)
 			s.requireOnAir(s.backup)

@@ -16,9 +16,9 @@ const videoWasLost = "the backup had video that was never listed"
 func lostAfter(t *testing.T, k kind, fail func(*encoder)) (lost time.Duration) {
 	simulate(t, func(_ *testing.T, n *network) {
 		first := n.connectAs(k, "primary", primary)
-		time.Sleep(2*k.burst + 200*time.Millisecond)
+		time.Sleep(2*segmentLength + 200*time.Millisecond)
 		n.connectAs(stream, "backup", backup)
-		time.Sleep(10*k.burst - 210*time.Millisecond)
+		time.Sleep(10*segmentLength - 210*time.Millisecond)
 		fail(first)
 		time.Sleep(50 * time.Second)
 		lost = (&story{network: n}).lostVideo()
@@ -32,8 +32,23 @@ func TestAFailoverFromADeadUploaderLosesNoVideo(t *testing.T) {
 	}
 }
 
+func TestAFailoverFromASilentPushLosesNoVideo(t *testing.T) {
+	if !knownbug.Fails(t, videoWasLost) {
+		require.Zero(t, lostAfter(t, pushed, func(e *encoder) { e.silent.Store(true) }), videoWasLost)
+	}
+}
+
 func TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo(t *testing.T) {
 	if !knownbug.Fails(t, videoWasLost) {
 		require.Zero(t, lostAfter(t, relay(segmentLength), func(e *encoder) { e.cutOff.Store(true) }), videoWasLost)
 	}
+}
+
+// Until its next file comes, this uploader looks just like the dead one above.
+func TestNoStandbyFencesAnUploaderWhoseKeyframeIsLate(t *testing.T) {
+	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {
+		lasting(8*time.Second, s.primary.silent.Store)
+		time.Sleep(15 * time.Second)
+		s.requireStarts("primary")
+	})
 }

@@ -142,20 +142,33 @@ func (n *network) watch(d time.Duration) (longest, missing time.Duration) {
 }
 
 func (e *encoder) reach() error {
-	if time.Sleep(3 * time.Millisecond); e.down.Load() || e.cutOff.Load() {
+	if time.Sleep(3*time.Millisecond + e.pauses.left()); e.down.Load() || e.cutOff.Load() {
 		return ingest.ErrUnavailable
 	}
 	return nil
 }
 
 func (e *encoder) report(_ context.Context, all *pb.EncoderReports) (*pb.AirStatuses, error) {
+	if e.congested.Load() || e.pauses.left() > 0 { // A paused process would have made none.
+		return nil, ingest.ErrUnavailable
+	}
 	if err := e.reach(); err != nil {
 		return nil, err
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.apply()
-	return &pb.AirStatuses{Statuses: e.roster.Take(time.Now(), e.machine, all.Reports)}, nil
+	if statuses := e.roster.Take(time.Now(), e.machine, all.Reports); !e.losesAnswers.Load() {
+		return &pb.AirStatuses{Statuses: statuses}, nil
+	}
+	return nil, ingest.ErrUnavailable
+}
+
+// gateway returns the server that speaks for a bare publisher.
+func (e *encoder) gateway() *ingest.Server {
+	server := ingest.NewServer(e)
+	server.ReportEncoders = e.report
+	return server
 }
 
 func (e *encoder) call(cmd *pb.Command) (playlist.Result, error) {
@@ -173,6 +186,9 @@ func (e *encoder) call(cmd *pb.Command) (playlist.Result, error) {
 		e.starts = append(e.starts, e.name)
 	case cmd.GetEnd() != nil:
 		e.closings++
+	}
+	if e.losesAnswers.Load() && (cmd.GetStart() != nil || cmd.GetEnd() != nil) {
+		return playlist.Result{}, ingest.ErrUnavailable
 	}
 	return result, nil
 }
@@ -201,13 +217,21 @@ func (e *encoder) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 	return result.Broadcast, err
 }
 
-func (e *encoder) End(_ context.Context, _ string, broadcast uint64, next proof.Position) error {
+func (e *encoder) End(ctx context.Context, _ string, broadcast uint64, next proof.Position) error {
+	if e.bare {
+		if relieved, err := e.gateway().AwaitRelief(ctx, channel, broadcast); relieved || err != nil {
+			return err
+		}
+	}
 	_, err := e.call(&pb.Command{Op: &pb.Command_End{End: &pb.End{Broadcast: broadcast, Next: uint64(next)}}})
 	return err
 }
 
 func (e *encoder) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
 	if e.broke.Load() {
+		if e.bare {
+			e.gateway().ReportRefused(channel, s.Header.Broadcast, ingest.ErrNoFunds)
+		}
 		return ingest.Result{}, ingest.ErrNoFunds
 	}
 	digest := proof.Sum(fmt.Append(nil, s.Header))

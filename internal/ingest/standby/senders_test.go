@@ -29,7 +29,8 @@ const streamKey, segmentLength = channel + ".key", 2 * time.Second
 // A kind is a way of sending.
 type kind struct {
 	label, protocol string
-	publisher       bool
+	// A bare publisher only pushes segments, as a user's own program may. It reports nothing.
+	publisher, bare bool
 	// burst, if not 0, is how much video it sends at a time. With rushes, it does not wait in between.
 	burst  time.Duration
 	rushes bool
@@ -47,6 +48,7 @@ var (
 	sparse    = kind{protocol: ingest.ProtocolSRT, segmentBytes: 16 << 10}
 	stream    = kind{label: "stream", protocol: ingest.ProtocolSRT, segmentBytes: twentyFrames}
 	published = kind{label: "publisher", protocol: ingest.ProtocolRTMP, publisher: true, segmentBytes: twentyFrames}
+	pushed    = kind{label: "push", protocol: ingest.ProtocolPipe, publisher: true, bare: true, segmentBytes: twentyFrames}
 	piped     = kind{label: "pipe", protocol: ingest.ProtocolPipe, publisher: true, segmentBytes: twentyFrames}
 )
 
@@ -66,6 +68,9 @@ type encoder struct {
 	name string
 	// cutOff is its process's loss of every gateway. To the others, that is its death.
 	silent, cutOff atomic.Bool
+	pauses         pauses
+	// losesAnswers has its calls take effect, but fail. congested fails only its reports and questions.
+	losesAnswers, congested atomic.Bool
 	// losesNextAnswer cuts it off once a start has taken effect. overLimit fails its previews.
 	losesNextAnswer, overLimit atomic.Bool
 	beforeStart                atomic.Pointer[func()]
@@ -88,6 +93,9 @@ func (n *network) connectAs(k kind, name string, backup bool) *encoder {
 	server := ingest.NewServerWithin(e, budget.New(cmp.Or(k.memory, 2<<30)))
 	server.Memory.Reclaim = server.ShedOldest
 	server.ReportEncoders, server.Publisher = e.report, k.publisher
+	if server.Slept = e.pauses.slept; k.bare {
+		server.ReportEncoders = nil
+	}
 	if k.protocol == ingest.ProtocolHTTP {
 		go e.upload(ctx, upload.New(server, e, "gateway", e))
 		return e
@@ -110,7 +118,7 @@ func (n *network) connectAs(k kind, name string, backup bool) *encoder {
 		close(pieces)
 	}()
 	go func() {
-		b.Feed(func() error { return b.ReadTS(nil, pieces, &ended) })
+		b.Feed(func() error { return b.ReadTS(nil, e.pauses.holdUp(b.Context(), pieces), &ended) })
 		end(nil)
 		e.cause = b.Finish()
 		close(e.done)

@@ -226,9 +226,9 @@ func behind(s *pb.AirStatus) time.Duration {
 	return Pause
 }
 
-// missed is only the newest segment for a channel that is off air, whose viewers wait for nothing.
+// missed is only the newest segment for a channel that has long been off air, whose viewers wait for nothing.
 func missed(s *pb.AirStatus) time.Duration {
-	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.OffAir {
+	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
 		return ReportEvery
 	}
 	return ms(max(s.SilentMs, s.SinceSegmentMs)) + behind(s)

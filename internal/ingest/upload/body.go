@@ -51,7 +51,7 @@ func (s *Server) dateLastByte(r *request) arrival {
 // A body can be read again from its start, and is held to its limit as it arrives, since ffmpeg does not say its length.
 type body struct {
 	// reading is held while the source is read. A reader that has been given up may still be waiting for it.
-	reading lock
+	reading ingest.Lock
 	source  io.Reader
 	date    func() arrival
 	// isReadAhead says that readAhead has been called.
@@ -69,7 +69,7 @@ type body struct {
 }
 
 func newBody(source io.Reader, held *budget.Hold, date func() arrival) *body {
-	return &body{reading: make(lock, 1), source: source, held: held, date: date}
+	return &body{reading: make(ingest.Lock, 1), source: source, held: held, date: date}
 }
 
 // arrived may be called once a reader has met io.EOF.
@@ -193,19 +193,4 @@ func (b *body) failure() error {
 		return nil
 	}
 	return b.err
-}
-
-// A lock is a mutex that may be held for seconds, as while a long upload is cut at its own pace.
-type lock chan struct{}
-
-func (l lock) Lock()   { l <- struct{}{} }
-func (l lock) Unlock() { <-l }
-
-func (l lock) TryLock() bool {
-	select {
-	case l <- struct{}{}:
-		return true
-	default:
-		return false
-	}
 }

@@ -62,7 +62,7 @@ type channel struct {
 	// lastCut is when the broadcast last finished taking a file, on the clock of ingest.Server.Awake. It is nil until then.
 	lastCut atomic.Pointer[time.Time]
 
-	mu      lock
+	mu      ingest.Lock
 	history history
 	held    *budget.Hold
 	// uploads is the playlist group's answer when this gateway last became the owner.
@@ -83,7 +83,7 @@ func (s *Server) holdChannel(name string) *channel {
 	defer s.mu.Unlock()
 	c := s.channels[name]
 	if c == nil {
-		c = &channel{server: s, name: name, mu: make(lock, 1), held: s.Memory.Hold(name), forwards: map[*request]forwarding{}}
+		c = &channel{server: s, name: name, mu: make(ingest.Lock, 1), held: s.Memory.Hold(name), forwards: map[*request]forwarding{}}
 		s.channels[name] = c
 	}
 	if c.holders++; c.expiry != nil {

@@ -38,7 +38,6 @@ The simulation now has streams, publishers, pipes, relays and uploaders, and cou
 
 A backup with bursts of 10 s lost up to 8 s after a silent primary, and now loses none.
 
-A dead uploader must lose video. Its next file may rightly be 10 s late, since keyframes may be that far apart. By then the backup's segments from that time are past their 6 s.
-A shorter wait would fence living uploaders for good.
+[A dead uploader must lose video.](../../bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
 
-The simulation has no true pause of a process, only a loss of all its calls, and no bare signed push. A test in `e2e` has the push.
+The simulation also has a bare push, lost answers, and pauses. A paused process reads nothing and its calls wait, but its timers still fire.
