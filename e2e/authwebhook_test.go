@@ -79,8 +79,11 @@ func TestAPushReopensNoClosedPlaylistThatTheAuthWebhookRefuses(t *testing.T) {
 func TestAnEncoderIsToldOfAnAuthWebhookThatHangs(t *testing.T) {
 	t.Parallel()
 	h, spec := startHooks(t)
-	spec.Ledgers, spec.Workers, spec.Gateways, spec.Ingests = 1, 2, 6, 1
+	spec.Ledgers, spec.Workers, spec.Gateways, spec.Ingests = 1, 3, 3, 1
 	n := startWithIngests(t, spec)
+	for _, g := range n.Gateways {
+		eventually(t, "a worker at "+g.Name, func() bool { return n.metric(g, "workers") > 0 })
+	}
 	var asked atomic.Int64
 	var hang func()
 	hang = func() { asked.Add(1); h.meanwhile.Store(&hang); <-t.Context().Done() }

@@ -123,6 +123,22 @@ func TestAFinishDuringAnElectionClosesAPlaylistWithNoStandby(t *testing.T) {
 	}
 }
 
+func TestAFinishBesideAStandbyThatCannotStartIsNotAnnouncedAsLost(t *testing.T) {
+	for _, k := range primaryKinds {
+		withPair(t, k, published, 0, func(s *story) {
+			s.backup.beforeStart.Store(new(func() { time.Sleep(30 * time.Second) }))
+			s.primary.end(ingest.ErrFinished)
+			for closings := 0; closings == 0; _, closings = s.history() {
+				s.mu.Lock()
+				summary, _ := s.machine.Describe(channel)
+				s.mu.Unlock()
+				require.Equal(s.t, summary.Live, summary.OnAir, "it was lost before it was ended")
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+}
+
 func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 	for name, fail := range map[string]func(*encoder){
 		"crashes":           func(e *encoder) { e.end(io.ErrUnexpectedEOF) },

@@ -136,7 +136,11 @@ func MayRelieve(s *pb.AirStatus) bool {
 		// One that has just been replaced may not know that it is a standby.
 		return (e.Broadcast == 0 || Stays(Encoder{Backup: e.Backup}, e.Broadcast, s)) && ms(e.SilentMs) < ReliefWithin
 	}
-	return ms(s.SincePulseMs) < ReliefWithin && (s.Incomplete || slices.ContainsFunc(s.Encoders, sends))
+	waited, untilLost := ms(s.SincePulseMs), playlist.OffAir-ms(s.SinceSegmentMs)
+	if waited > playlist.RosterFillsIn && untilLost > 0 && untilLost < Pause {
+		return false // A later end would be announced as a loss.
+	}
+	return waited < ReliefWithin && (s.Incomplete || slices.ContainsFunc(s.Encoders, sends))
 }
 
 // A Cue tells a standby to go on air.
