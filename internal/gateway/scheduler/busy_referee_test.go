@@ -46,3 +46,26 @@ func TestDoubtsThatAreTooManyToHoldOutlastABusyReferee(t *testing.T) {
 	require.Equal(t, maxDisputes/2, w.checker.disputes)
 	require.Equal(t, countingDocket{doubted: extra}, *docket)
 }
+
+func TestSourcesThatAreTooHardForARefereeCostNoOtherAccountARendition(t *testing.T) {
+	w := alone(t)
+	referee := w.fleet[1]
+	spotChecked := func(channel int, account string) *outcome {
+		o := w.stream(channel, func(o *outcome) { o.Account = account })
+		o.jobs[0].spot, o.jobs[0].tasks[0].unsampled = true, false
+		w.advance(o.Segment)
+		w.act()
+		return o
+	}
+	referee.slow = 100
+	spotChecked(1, "rogue")
+	spotChecked(2, "its second account")
+	w.until(t, func() bool { return referee.congested })
+	referee.slow = 1
+	own, other := spotChecked(3, "rogue"), spotChecked(4, "acme")
+	w.until(t, func() bool { return other.done })
+	requireComplete(t, other)
+	require.NotNil(t, other.jobs[0].verdict, "its check is not waived")
+	require.Less(t, other.wait, time.Second)
+	require.False(t, own.done, "the account that holds the referee up gets no more of it")
+}

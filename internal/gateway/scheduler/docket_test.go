@@ -40,3 +40,33 @@ func TestADoubtIsFiledOnlyIfNoRefereeIsThereToHearIt(t *testing.T) {
 		require.Zero(t, w.checker.disputes)
 	}
 }
+
+func TestALookBackIsFiledBeforeItIsHeard(t *testing.T) {
+	w, docket := partsWorld(t, 3), new(countingDocket)
+	o, _ := w.finishParts(t, false)
+	o.Docket = docket
+	w.checker.rerun(o.jobs[0].accepted)
+	require.Equal(t, countingDocket{doubted: 1}, *docket, "the gateway may die now")
+	w.run(5 * time.Second)
+	require.Equal(t, countingDocket{doubted: 1, cleared: 1}, *docket)
+}
+
+// listedAfterFailingElsewhere has a segment fail its checks at another gateway, which tells nobody. Here all workers collude on it.
+func (w *world) listedAfterFailingElsewhere(t *testing.T) (wrong int) {
+	resent := func(o *outcome) { o.Resent, o.Header.Position = true, 0 }
+	cutOff, docket := partsWorld(t, 2), new(countingDocket)
+	cutOff.Disconnect(cutOff.fleet[2].Worker)
+	cutOff.fleet[0].answer = lie
+	cutOff.whole(0, resent, func(o *outcome) { o.Docket = docket })
+	cutOff.until(t, func() bool { return docket.accused > 0 })
+
+	w.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
+	o := w.whole(0, resent)
+	w.until(t, func() bool { return o.done })
+	_, wrong = count([]*outcome{o})
+	return wrong
+}
+
+func TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother(t *testing.T) {
+	require.Zero(t, partsWorld(t, 2).listedAfterFailingElsewhere(t), "the second gateway lists them")
+}

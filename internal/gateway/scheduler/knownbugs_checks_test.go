@@ -45,22 +45,12 @@ func TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere(t *testin
 	require.Zero(t, len(cheat.history), symptom) //nolint:testifylint // Empty would print every task.
 }
 
-func TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother(t *testing.T) {
+func TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnotherThatHasNoReferee(t *testing.T) {
 	const symptom = "the second gateway lists them"
 	if knownbug.Fails(t, symptom) {
 		return
 	}
-	resent := func(o *outcome) { o.Resent, o.Header.Position = true, 0 }
-	cutOff, docket := partsWorld(t, 2), new(countingDocket)
-	cutOff.Disconnect(cutOff.fleet[2].Worker)
-	cutOff.fleet[0].answer = lie
-	cutOff.whole(0, resent, func(o *outcome) { o.Docket = docket })
-	cutOff.until(t, func() bool { return docket.accused > 0 })
-
 	second := partsWorld(t, 2)
-	second.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
-	o := second.whole(0, resent)
-	second.until(t, func() bool { return o.done })
-	_, wrong := count([]*outcome{o})
-	require.Zero(t, wrong, symptom)
+	second.Disconnect(second.fleet[2].Worker)
+	require.Zero(t, second.listedAfterFailingElsewhere(t), symptom)
 }

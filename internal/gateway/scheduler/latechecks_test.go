@@ -44,7 +44,7 @@ func TestALostCheckGoesToARefereeOnlyIfThatEndsItSooner(t *testing.T) {
 func TestChecksOfASegmentThatCameWholeStayWithWorkers(t *testing.T) {
 	w := warm(t, 8)
 	w.dice = highDice()
-	o := w.whole(0, checkEveryJob)
+	o := w.whole(0, func(o *outcome) { o.CheckPercent = 100 })
 	w.until(t, func() bool { return o.done })
 	requireComplete(t, o)
 	require.Empty(t, w.fleet[8].history)

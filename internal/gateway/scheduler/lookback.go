@@ -91,6 +91,7 @@ func (c *checker) rerun(t *task) {
 	}
 	if c.counts.PartReruns++; t.seg.mayBePublic() {
 		c.doubt(t)
+		t.fileDoubt() // Viewers have it, so this check must outlast the gateway.
 		c.reruns.add(c.now, t)
 	} else {
 		c.callForCheck(t)

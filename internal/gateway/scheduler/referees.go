@@ -19,7 +19,10 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 			return nil, nil
 		}
 		s.want(jobs)
-		return s.best(s.referees, jobs, why, needed, (*Worker).room)
+		if w, taken := s.best(s.referees, jobs, why, needed, (*Worker).room); w != nil || !first.spot && !first.disputed {
+			return w, taken
+		}
+		return s.chooseCongestedReferee(jobs)
 	}
 	pool := slices.DeleteFunc(slices.Clone(s.referees), func(w *Worker) bool {
 		return s.now.Before(w.disputesAfter) || w == first.failedReferee && s.now.Before(first.retrialAt)
@@ -33,6 +36,18 @@ func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
 	// An accusation does not wait for room, which smaller jobs would take first. Each referee is given one at a time.
 	for _, w := range pool {
 		if w.usable() && first.allows(w) && !slices.ContainsFunc(w.attempts, (*attempt).triesAccused) {
+			return w, jobs[:1]
+		}
+	}
+	return nil, nil
+}
+
+// chooseCongestedReferee is for a job that only a referee can pass. One that lags only on other accounts' sources may be well, and those too hard for it.
+func (s *Scheduler) chooseCongestedReferee(jobs []*job) (*Worker, []*job) {
+	lagsOnOwn := func(a *attempt) bool { return a.lags() && a.seg.Account == jobs[0].seg.Account }
+	for _, w := range s.referees {
+		lagsOnOthers := slices.ContainsFunc(w.attempts, (*attempt).lags) && !slices.ContainsFunc(w.attempts, lagsOnOwn)
+		if lagsOnOthers && w.usable() && jobs[0].allows(w) && w.held+cost(jobs[:1], purposeReferee) <= w.load.Credit {
 			return w, jobs[:1]
 		}
 	}

@@ -19,7 +19,8 @@ func (c *checker) sample(t *task) {
 		j.spot = c.flip(j.hedgeRate()) || j.spot
 	case purposeCheck:
 		j.requireCheck()
-		j.spot = c.flip(pairSpotRate) || j.spot
+		// Two colluders may be making again what has failed a check at a gateway that could tell nobody.
+		j.spot = c.flip(pairSpotRate) || j.spot || j.seg.mayHaveFailed && c.dispatcher.hasSpareReferee(j)
 	default:
 		return
 	}

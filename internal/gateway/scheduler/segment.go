@@ -117,6 +117,8 @@ type Segment struct {
 	outputAt time.Time
 	// No worker has had room for its first attempt from waitingSince to noRoomAt.
 	waitingSince, noRoomAt time.Time
+	// mayHaveFailed says that its whole outputs may have failed a check at another gateway. A referee with room to spare then makes them too.
+	mayHaveFailed bool
 	// priced is how many jobs its first attempt left it. They share the price of the decoding.
 	priced int
 	// failed holds the tasks whose engines failed on it. That is their workers' fault only if others make every
@@ -139,6 +141,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	if seg.Newcomer {
 		seg.began = seg.began.Add(lateAfter)
 	}
+	seg.mayHaveFailed = seg.Resent && trailer != nil
 	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
 	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
@@ -176,6 +179,7 @@ func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Tra
 
 // CheckAll is Resent for a segment that has begun. Call it before End, which starts the checks.
 func (seg *Segment) CheckAll() {
+	seg.mayHaveFailed = !seg.InParts
 	for _, j := range seg.jobs {
 		j.requireCheck()
 	}
