@@ -1,0 +1,25 @@
+# Bytes that failed at a cut-off gateway were listed at another
+
+**Found by** a reading. It had a marked test. The second gateway checked every job of the resent segment, but two colluders who were both drawn could pass that.
+
+**Cause.** The second gateway sees the same messages whether the first saw a check fail or simply died. Only a referee's run stops colluders.
+
+**What was tried.** Three builds, one run each, in the lab. Three gateways were each paused for 6 s. The referee had Kestrel's share of slots for one gateway's channels.
+With whole segments there were 180 channels, and the referee was down during the third pause. In parts there were 90, and it was up throughout.
+
+| A resent segment is made by | Gaps of 3,780, whole | Incomplete of 1,710, in parts | Viewers' stalls, in parts |
+|---|---|---|---|
+| Two operators, as it was | 0 | 0 | 66 s |
+| A referee, or else not at all | 36, all with the referee down | 18, of which 11 gaps | 184 s |
+| **Two operators, and a referee too if it has room to spare** | 0 | 0 | 69 s |
+
+An earlier guess was that the second rule would make gaps on most of a gateway's channels at any death. That was wrong for whole segments, where few have their end at two gateways.
+But it loses video at each takeover with no referee, or in parts, with no cheat at all. P13 and the publisher's failover promise that a gateway's death loses none.
+
+**Fix.** The third rule, for a segment that is resent whole, or whose end went to two gateways. A segment that goes on in parts keeps the first: a referee's run there takes the place of the late checks by which a gateway decides on look backs and on whole segments.
+
+**Still open.** With no referee that has room, or in parts, two colluders can still list those bytes. They are [withdrawn](plain-channels-keep-refuted-video.md) once the first gateway's dispute is heard.
+
+**Tests.** `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother` has lost its mark. The one that adds `ThatHasNoReferee` has it.
+
+**Cost.** Up to half of a referee, for a second after a takeover.
