@@ -1,6 +1,6 @@
 # Where checks fall short of the brief, and why that stays
 
-Each has a marked test, which asserts what the brief says.
+Each of the first five has a marked test, which asserts the right behaviour.
 
 ## Shown parts can fail a later check
 
@@ -18,13 +18,17 @@ An outside check counted 17 bans as late from the check, and none from the findi
 
 ## Bytes that failed at a cut-off gateway can be listed at another
 
-The second gateway sees the same messages whether the first saw a check fail or simply died. It checks every job of the resent segment, so it takes two colluders who are both drawn.
-The only rule that stops those has referees make every resent segment. One gateway's death at Kestrel's size resends 2,400 jobs at once, and referees are sized for about 120 a second.
-So most of 600 channels would have a gap at each death, and all of them whenever no referee is connected. That was not built.
+It now takes a second gateway that has no referee with room, or a segment in parts. [The rule that closes those was built, and made gaps](../../bugs/checks/failed-bytes-of-a-cut-off-gateway.md).
 
-It is narrower now. When the first gateway's dispute is heard, the verdict [withdraws those bytes on any channel](../../bugs/checks/plain-channels-keep-refuted-video.md).
+`TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnotherThatHasNoReferee`
 
-`TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother`
+## A verdict on a whole withdraws its right first parts
+
+A referee has only the hash of the worker's output, so its verdict cannot say where that differs. Every gateway acts on the verdict at once, with or without the ledger. To spare any part, it would have to serve wrong ones until the one gateway that has both outputs said which, and that one may be dead.
+A verdict could name the hashes of the right parts. That takes a new protocol for the worker's link, and new state in the playlist groups, and was not built.
+It would save at most five parts of a convict's, in a segment whose whole is withdrawn anyway. Such a verdict follows a look back, a segment or more after the listing, when players of parts have passed them.
+
+`TestAVerdictOnAWholeLeavesItsRightParts`
 
 ## Of two workers that fill the docket and swap roles, one goes free
 
@@ -33,4 +37,28 @@ Its one offence looks like the others until a referee runs it, so a bounded dock
 
 `TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard`
 
-A cheat on a damaged source goes free too. Honest runs differ there, so a conviction would sometimes be of an honest worker.
+A second reading agrees. The test's last dispute could be kept by keeping the newest, but the cheats choose the order.
+
+## The manual's other exceptions
+
+These are arguments, with no new runs.
+
+| The manual says | Why it stays |
+|---|---|
+| About 17 wrong renditions of each cheat are listed, and 132 of a group that holds a gateway's workers | The brief asks for a sample, and an output outside it has failed no check. A channel can have every job checked |
+| Those stay listed after the conviction | Nothing says which they are. Sources are not kept, so none can be run again, and to withdraw all of a convict's video would lose mostly right video |
+| Checking every job does not stop two colluders | Their two outputs are all that a gateway sees. Only referees for every job would, and then workers are of no use |
+| A damaged source convicts nobody | Honest runs differ there, so some convictions would be of honest workers |
+| A dispute is lost with its gateway's disk | Only if no ledger node and no referee had it, so that the gateway had the only copy and no way to make another |
+| A node keeps 4,096 disputes and 1 GiB | Any disk has a bound. Room is shared among the accused, and one dispute convicts. [The day's limit is gone](../../bugs/checks/dispute-lapses-after-a-day.md) |
+| An engine with no referee convicts nobody | Another build's output differs honestly. Its disputes now wait for a referee |
+| Failed bytes are barred for a day | After that they need the same source sent again, and a worker that makes them again. That is a new wrong output, which could as well be any other, and has its own draw |
+| A ban's 10 s count from the referee's finding | See above |
+| They fail if the referee reaches nobody | Nobody else can know |
+| A paused worker reads a task late, and a paused gateway's kernel sends one late | The task left in time. A process that is stopped cannot act |
+| A new key with a new bond gets work again | Nobody vouches for workers, so a new key cannot be told from a stranger's. It costs the bond, and its first 20 jobs are checked. To ban the operator would convict its honest workers |
+
+| The audit excuses | Why it stays |
+|---|---|
+| A task that is read up to 5 s after a ban's 10, on a link that was cut or full | The record has only when the worker read it. A gateway ends such a link, so the allowance should never be needed: `e2e/promises` and `cheats` hold all of P7's at 0 unless they cut or pause those nodes |
+| A wrong output whose differing result may have been lost, or came late after two had agreed | A result that did not reach the gateway is no failed check, and the record cannot show whether it did. The scheduler's [simulation](simulated-cheats.md) knows, and excuses nothing |

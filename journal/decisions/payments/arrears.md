@@ -27,4 +27,4 @@ When the account gets money, in its deposit or its reserve, the ledger fills the
 The worker gets no ticket for arrears. Its operator's statement counts them as issued, and as bad luck until they are paid.
 Until the upgrade is final the ledger keeps none, and a new gateway asks for no advance, so such a debt waits in memory for a deposit.
 
-**What stays.** Arrears that are paid from both balances count as the deposit's, if they are refunded. A gateway that dies in the few seconds between a late result and its new ticket loses that debt, as it would have lost the result a moment sooner. The lab's audit does not know arrears, and reports such a ticket as earned and void.
+**Mended since:** [arrears that both balances paid](../../bugs/payments/split-arrears-go-back-to-the-deposit.md), [a debt that dies with its gateway](kept-debts.md), and [the audit](../../bugs/tests-and-docs/audit-does-not-know-arrears.md).

@@ -10,3 +10,19 @@ Each of these was looked at again for a fix. They are arguments, with no new run
 | A segment is bought at two gateways when the first falls silent | Nothing tells a slow gateway from a dead one. The account is charged once |
 
 **Left to try.** The lab's audit still fails the last of these unless the lab itself made the fault. The playlist group's leader could record each takeover with its silence, and the audit go by that. `TestATakeoverFromAGatewayThatItsHostSilencedBreaksNoRule` is marked.
+
+## The manual's other exceptions
+
+| The manual says | Why it stays |
+|---|---|
+| A result is unpaid if its worker dies before a gateway has it | Nobody else knows that it was made |
+| A dry account's worker waits, if the fund is empty or staff do not approve | To pay it would pass the deposit and reserve. It is no longer lost: [the ledger keeps it](arrears.md), and so does [its gateway](kept-debts.md) until then |
+| A ticket is lost if its gateway dies before lodging it, and its worker's disk is lost too | Those are its only copies. Its output was not listed, since a listing waits for the lodging. To lodge first puts a commit before each job |
+| Such a win must be claimed within a day | Its prize is in escrow meanwhile, and the ledger cannot tell an absent winner from none. With no limit, each crash would lock accounts' money for good |
+| An account can be refused while a dead gateway's books hold its money, for that day | It is the other side of the same limit. To free the money sooner lets a valid win go unpaid, or the account overspend |
+| Faulty hardware is convicted | Its signed output is the same as a cheat's. Staff have a week to overturn |
+| A power cut tears records of tickets | No pay is lost. A worker signs a result only once its ticket is synced, so a torn ticket had earned nothing, and the ledger pays a lodged one unasked. `TestDamageCostsOnlyItsRecord` and `TestAFailedDiskAcknowledgesNothing` |
+| A dry account is advanced money | Only against [a void ticket of the same worth](pledges.md), or by staff. Every prize is in escrow before its tickets exist |
+| An account can have a `debt` after a restore | Only from the change logs of a release without archives, which can lack a funding whose spending they have. That money has been paid out |
+| A refund can stay `owed` | An empty fund has nothing to pay with, and a tenant can cause the refunds that wait for staff |
+| A listing can go uncharged | [The fund bears it](../ledger/duties-after-done.md#lost-with-a-gateway-on-purpose) |
