@@ -131,7 +131,9 @@ func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) 
 	v.awaitGone(wholes[1], "012345 whole")
 	v.awaitGone(wholes[2], "--2345 whole")
 	v.requireWholeInParts(n.Gateways[0], wholes[3].Job.Position)
-	n.tombola("verify", n.Gateways[0].PlaylistURL("news")).fails(1, "this video was withdrawn")
+	verified := n.tombola("verify", beside(n.Gateways[0].PlaylistURL("news"), partsRendition+".ll.m3u8"), "--segments", "1").ok()
+	require.Contains(t, verified, fmt.Sprintf("#%d  withdrawn", wholes[2].Job.Position))
+	require.NotContains(t, verified, fmt.Sprintf("ok  news %s #%d ", partsRendition, wholes[2].Job.Position))
 
 	for _, kept := range []manage.Recording{recording, clip} {
 		eventually(t, kept.ID+" to list only the right output", func() bool {
