@@ -28,8 +28,11 @@ type debtor struct {
 	path    string
 	runs    byte
 	debt    work.Debt
+	first   *work.Pay
 	// cutOff loses each call, and deaf only its answer.
 	cutOff, deaf bool
+	// whileBuying, if set, runs while an order is on its way, and again while its answer is.
+	whileBuying func()
 }
 
 const price = 237
@@ -37,7 +40,7 @@ const price = 237
 func newDebtor(t *testing.T, spare uint64) *debtor {
 	d := &debtor{T: t, machine: money.New(), path: filepath.Join(t.TempDir(), "debts.v1")}
 	worker, rules := proof.Sum([]byte("worker")), money.DefaultRules()
-	rules.BookRounds, rules.BookJobs = 30, 1
+	rules.BookRounds, rules.BookJobs, rules.ClaimRounds = 30, 1, 2000
 	d.must(&moneyv1.Command{Change: &moneyv1.Command_Found{Found: rules}})
 	d.must(&moneyv1.Command{Change: &moneyv1.Command_CreateAccount{CreateAccount: &v1.CreateAccountRequest{Name: "acme", Owner: callerKey[:]}}})
 	d.must(&moneyv1.Command{Change: &moneyv1.Command_CreateOperator{CreateOperator: &v1.CreateOperatorRequest{Name: "op", Key: callerKey[:]}}})
@@ -48,13 +51,12 @@ func newDebtor(t *testing.T, spare uint64) *debtor {
 	d.fund("first", price)
 	d.Expect("acme", Need{All: price, One: price, Jobs: 1})
 	d.do(d.buy)
-	first := d.Issue("acme", true, price, proof.Key(worker), proof.Hash{})
+	d.first = d.Issue("acme", true, price, proof.Key(worker), proof.Hash{})
 	d.do(d.lodge)
 	clear(d.accounts)
-	if d.debt = (work.Debt{First: first.Ticket, Account: "acme", Price: price + 1}); spare > 0 {
+	if d.debt = (work.Debt{First: d.first.Ticket, Account: "acme", Price: price + 1}); spare > 0 {
 		d.fund("spare", spare)
 	}
-	d.Void(first, 0, v1.Tally_CAUSE_LATE)
 	return d
 }
 
@@ -94,6 +96,12 @@ func (d *debtor) draw(rounds uint64) {
 	}
 }
 
+func (d *debtor) inspect() *v1.InspectResponse {
+	all, err := d.machine.Inspect(&v1.InspectRequest{})
+	require.NoError(d, err)
+	return all
+}
+
 func (d *debtor) report() { _ = d.Report(d.Context(), blank) } // Its call may be lost.
 
 func (d *debtor) earn() {
@@ -115,6 +123,10 @@ func call[R proto.Message](d *debtor, cmd *moneyv1.Command) (reply R, _ error) {
 }
 
 func (l debtorsLedger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error) {
+	if wait := l.d.whileBuying; wait != nil {
+		wait()
+		defer wait()
+	}
 	return call[*v1.BuyBooksResponse](l.d, &moneyv1.Command{Change: &moneyv1.Command_BuyBooks{BuyBooks: r}})
 }
 
@@ -153,6 +165,7 @@ func TestAnEarnedDebtIsPaidOnceWheneverItsGatewayDies(t *testing.T) {
 		for account, spare := range map[string]uint64{"dry": 0, "rich": 1e6} {
 			t.Run(name+"/"+account, func(t *testing.T) {
 				d, want := newDebtor(t, spare), uint64(price+1)
+				d.Void(d.first, 0, v1.Tally_CAUSE_LATE)
 				if c.until(d); c.firstStands {
 					want = price
 				}
@@ -163,8 +176,7 @@ func TestAnEarnedDebtIsPaidOnceWheneverItsGatewayDies(t *testing.T) {
 					d.startRun(d.rules)
 					d.fund("later", 1e6)
 					d.draw(rounds)
-					all, err := d.machine.Inspect(&v1.InspectRequest{})
-					require.NoError(t, err)
+					all := d.inspect()
 					require.Equal(t, want, all.Workers[0].Won)
 					require.Equal(t, c.firstStands, all.Accounts[0].Owed > 0, "only the debt is charged")
 					require.Empty(t, d.file.written)

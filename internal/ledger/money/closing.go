@@ -27,7 +27,7 @@ func (s *state) unsettledRuns() map[proof.Key]uint64 {
 
 // awaitVoids puts off a book that is due to be paid out, if it must wait, and reports whether it did.
 func (s *state) awaitVoids(b *book, unsettled map[proof.Key]uint64) bool {
-	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() || b.dueRound != b.Draw && !b.AwaitsVoids {
+	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() || b.ForArrears || b.dueRound != b.Draw && !b.AwaitsVoids {
 		return false
 	}
 	from, open := unsettled[proof.Key(b.Run)]

@@ -60,5 +60,5 @@ These are arguments, with no new runs.
 
 | The audit excuses | Why it stays |
 |---|---|
-| A task that is read up to 5 s after a ban's 10, on a link that was cut or full | The record has only when the worker read it. A gateway ends such a link, so the allowance should never be needed: `e2e/promises` and `cheats` hold all of P7's at 0 unless they cut or pause those nodes |
+| A task that is read up to 5 s after a ban's 10, on a link that was cut or full | The record has only when the worker read it. A gateway ends such a link, so the allowance should never be needed: `e2e/promises` and `cheats` hold all of P7's at 0 |
 | A wrong output whose differing result may have been lost, or came late after two had agreed | A result that did not reach the gateway is no failed check, and the record cannot show whether it did. The scheduler's [simulation](simulated-cheats.md) knows, and excuses nothing |
