@@ -21,8 +21,6 @@ viewers: {count: 20}
 targets:
   incomplete: null
   excused.P2: null
-  allowances.gap_without_leader.cases: {max: 0}
-  allowances.listing_hidden.cases: {max: 0}
   excused.P3: null
   allowances.unsampled.cases: {max: 0}
   allowances.check_late.cases: {max: 0}

@@ -21,6 +21,4 @@ targets:
   excused.P2: null
   allowances.gap_unopened.share: {max: 0.02}
   allowances.gap_in_transit.share: {max: 0.005}
-  allowances.gap_without_leader.cases: {max: 0}
   allowances.listing_in_transit.cases: {max: 0}
-  allowances.listing_hidden.cases: {max: 0}

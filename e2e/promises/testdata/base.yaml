@@ -18,7 +18,6 @@ targets:
   excused.P4: {max: 0}
   excused.P5: {max: 0}
   excused.P7: {max: 0}
-  allowances.gap_without_leader.cases: {max: 0}
   allowances.gap_unopened.share: {max: 0}
   allowances.check_late.cases: {max: 2}
   allowances.check_elsewhere.cases: {max: 0}

@@ -49,13 +49,14 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.read(1, sec+10*ms, sec+20*ms, *w.entry)
 			return func() { w.drop(f) }
 		}},
-		{"an earlier position hides a listing only while there may be no leader", []rule{gapOnTime, listedOnTime}, func(w *world) mend {
+		{"an earlier position hides no listing, even in an election", []rule{gapOnTime, listedOnTime}, func(w *world) mend {
 			second, output := w.send(t, 1, 1)
 			task, _ := w.work(other, 20*ms, output)
 			task.Position, second.Due, w.first.Received = 1, -2*sec, 7*sec
-			w.read(1, 5*sec, 5*sec+ms)
+			hidden := w.read(1, 5*sec, 5*sec+ms)
 			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
-			return func() { w.fault("kill", "ledger-1", 4*sec, 5*sec) }
+			w.fault("kill", "ledger-1", 4*sec, 5*sec)
+			return func() { w.drop(hidden) }
 		}},
 		{"a paused gateway loses nothing", []rule{fetchable}, func(w *world) mend {
 			w.fault("kill", "gateway-1", sec, 2*sec)
@@ -95,47 +96,17 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.read(1, 9*sec, 9*sec+ms, *w.entry)
 			return func() { segment.Due = 3 * sec }
 		}},
-		{"an election long before does not explain a late gap", []rule{gapOnTime}, func(w *world) mend {
+		{"no restart of the ledger explains a late gap, though its gateway is away", []rule{gapOnTime}, func(w *world) mend {
 			w.leaveOpen(t, 2*sec, 2*sec)
-			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			f := w.fault("kill", "ledger-1", sec, 2*sec)
-			return func() { f.Ended = 8 * sec }
-		}},
-		{"a group that answers has a leader to make its gaps", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
-			w.fault("kill", "ledger-1", 8*sec, 20*sec)
-			first := w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			w.read(1, 11*sec, 11*sec+ms, *w.entry)
-			return func() { w.drop(first) }
-		}},
-		{"a restarted leader waits for a gateway that is away, but only 2 s", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
+			late := w.read(1, 9*sec, 9*sec+ms, *w.entry)
 			w.fault("kill", "ledger-1", 3*sec, 8800*ms)
 			w.fault("pause", "gateway-1", 3*sec, 20*sec)
-			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			last := w.read(1, 12*sec, 12*sec+ms, *w.entry)
-			return func() { last.Sent = 11 * sec }
+			return func() { w.drop(late) }
 		}},
-		{"a restarted leader does not wait for a gateway that is back", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
-			w.fault("kill", "ledger-1", 3*sec, 8800*ms)
-			pause := w.fault("pause", "gateway-1", 3*sec, 3050*ms)
+		{"only a fault, such as a declared power loss, explains why the group never heard of a position", []rule{gapOnTime}, func(w *world) mend {
+			w.lose(t, 2*sec)
 			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			w.read(1, 11*sec, 11*sec+ms, *w.entry)
-			return func() { pause.Ended = 20 * sec }
-		}},
-		{"a leader that has not restarted waits for no gateway", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
-			death := w.fault("kill", "ledger-1", 8*sec, 20*sec)
-			w.fault("pause", "gateway-1", 3*sec, 20*sec)
-			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			w.read(1, 11*sec, 11*sec+ms, *w.entry)
-			return func() { death.Ended = 8800 * ms }
-		}},
-		{"a power loss that was declared explains a late gap", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
-			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			return func() { w.run.Outages = []record.Cut{{Nodes: w.run.Ledgers, Began: 3 * sec, Ended: 8 * sec}} }
+			return func() { w.run.Outages = []record.Cut{{Nodes: w.run.Gateways[:1], Began: sec, Ended: 8 * sec}} }
 		}},
 		{"an output has no time to travel if it is made after 6 s", []rule{listedOnTime}, func(w *world) mend {
 			w.segment.Due = w.reply.At - 6*sec - ms

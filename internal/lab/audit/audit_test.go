@@ -57,11 +57,11 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			r.Status = http.StatusNotFound
 			return func() { r.Status = http.StatusServiceUnavailable }
 		}},
-		{"a gap is late, unless the group had no leader", []rule{gapOnTime}, func(w *world) mend {
+		{"a gap is late", []rule{gapOnTime}, func(w *world) mend {
 			task, _ := w.work(other, 2*sec, proof.Hash{1})
 			task.Position = 1
-			w.read(1, 9*sec, 10*sec, *w.entry)
-			return func() { w.fault("kill", "ledger-1", 7*sec, 20*sec) }
+			late := w.read(1, 9*sec, 10*sec, *w.entry)
+			return func() { late.Sent = 7 * sec }
 		}},
 		{"an output is made too late", []rule{listedOnTime, listable}, func(w *world) mend {
 			w.segment.Due = -7 * sec

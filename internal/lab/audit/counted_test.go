@@ -27,19 +27,10 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 	}
 	return map[allowance]func(w *world){
 		gapInTransit: func(w *world) { undecided(w, 8400*ms) },
-		gapNoLeader:  func(w *world) { undecided(w, 9*sec); w.fault("kill", "ledger-1", 8*sec, 20*sec) },
-		gapUnopened:  func(w *world) { w.lose(t, 2*sec); w.read(1, 9*sec, 10*sec, *w.entry) },
+		gapUnopened:  func(w *world) { w.lose(t, 2*sec).Sent = 9 * sec; w.read(1, 9*sec, 10*sec, *w.entry) },
 		listingInTransit: func(w *world) {
 			w.first.Received = 7 * sec
 			w.read(1, 6400*ms, 6401*ms)
-		},
-		listingHidden: func(w *world) {
-			second, output := w.send(t, 1, 1)
-			task, _ := w.work(other, 20*ms, output)
-			task.Position, second.Due, w.first.Received = 1, -2*sec, 7*sec
-			w.read(1, 5*sec, 5*sec+ms)
-			w.fault("kill", "ledger-1", 4*sec, 5*sec)
-			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
 		},
 		unsampled:        func(w *world) { w.falsify() },
 		checkLate:        func(w *world) { w.falsify(); w.hedge(); w.sever(other, 460*ms) },

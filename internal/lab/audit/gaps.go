@@ -12,8 +12,6 @@ const (
 	gapAfter = 6 * time.Second
 	// transit allows for the time that a message spends on its way, which no age can include, and for a commit.
 	transit = 500 * time.Millisecond
-	// reconnect is how long a restarted leader waits for the gateway that can tell it a position's age.
-	reconnect = 2 * time.Second
 )
 
 // checkMadeOnTime catches an output that no worker had yet when its position had to be decided.
@@ -43,7 +41,7 @@ func (c *channel) checkDeadlines(slots []*slot) {
 			return
 		}
 		c.checkListedOnTime(s, reads[len(reads)-1])
-		c.checkDecided(s, reads)
+		c.checkDecided(s, reads[len(reads)-1])
 	}
 }
 
@@ -53,17 +51,15 @@ func (c *channel) checkListedOnTime(s *slot, r read) {
 	case s.listed == nil || !c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, r.Sent)):
 	case !c.before(s.listed.Due+gapAfter+transit, r.Sent):
 		c.excuse(listingInTransit)
-	case r.end < s.position && c.ledgerShaky(r.Sent, r.Received):
-		c.excuse(listingHidden)
 	default:
 		c.report(listedOnTime, "%s position %d was ingested at %s, was undecided in %s, and was listed after that",
 			c.Name, s.position, at(s.listed.Due), c.describe(r.Request))
 	}
 }
 
-// checkDecided judges the reads that showed a position undecided.
-func (c *channel) checkDecided(s *slot, reads []read) {
-	last, opened := reads[len(reads)-1], s.openedBy()
+// checkDecided judges the last read that showed a position undecided.
+func (c *channel) checkDecided(s *slot, last read) {
+	opened := s.openedBy()
 	due := c.nominalEnd(s) + gapAfter
 	if len(s.segments) > 0 {
 		due = s.lastDue() + gapAfter
@@ -80,20 +76,8 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 		c.excuse(gapInTransit)
 		return
 	}
-	if due = max(due, opened); !c.before(due+transit, last.Sent) {
+	if !c.before(opened+transit, last.Sent) && c.mayBeUnreported(s, due, last) {
 		c.excuse(gapUnopened)
-		return
-	}
-	// A new leader may answer a read before it has made its gaps, but not for long.
-	lag := 2 * transit
-	if c.awaitedGateway(s, opened, last.Sent) {
-		lag = reconnect + transit
-	}
-	led := slices.ContainsFunc(reads, func(r read) bool {
-		return c.before(due, r.Sent) && c.before(r.Received+lag, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.ledgerSplit(r.Sent, last.Sent)
-	})
-	if !led && (c.ledgerShaky(last.Sent, last.Sent) || c.ledgerShaky(last.Received, last.Received)) {
-		c.excuse(gapNoLeader)
 		return
 	}
 	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
@@ -115,17 +99,15 @@ func (c *channel) nominalEnd(s *slot) record.Time {
 	return end
 }
 
-// awaitedGateway reports whether a ledger node restarted between two times, when a gateway of the position had died or was away.
-func (c *channel) awaitedGateway(s *slot, from, to record.Time) bool {
-	return slices.ContainsFunc(c.run.Ledgers, func(node string) bool {
-		return slices.ContainsFunc(c.faults[node], func(f *record.Fault) bool {
-			restarted := slices.Contains(deaths, f.Do) && !c.before(f.Ended, from) && !c.before(to, f.Ended)
-			return restarted && slices.ContainsFunc(s.attempts, func(r *attempt) bool {
-				gateway := c.run.Gateways[r.Gateway]
-				return c.faulted(gateway, r.At, to, deaths...) || c.faulted(gateway, f.Ended, to)
-			})
+// mayBeUnreported reports whether, before a read, no gateway may have both had a position and been able to tell its group.
+// A ledger that was only down is no cause, since reads then wait for the gateways' notes.
+func (c *channel) mayBeUnreported(s *slot, due record.Time, r read) bool {
+	from := due - gapAfter - milliseconds(proof.MaxDurationMs) - recovery
+	sent := slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return c.before(e.Sent+transit, r.Sent) })
+	return !sent || slices.ContainsFunc(c.run.Gateways, func(gateway string) bool { return c.faulted(gateway, from, r.Received) }) ||
+		slices.ContainsFunc(slices.Concat(c.run.Cuts, c.run.Narrow), func(cut record.Cut) bool {
+			return c.during([]span{{cut.Began, cut.Ended}}, from, r.Received)
 		})
-	})
 }
 
 // openedBy is the first proof that the position's group knew of it: work begins only after that.

@@ -212,12 +212,6 @@ func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
 			f := w.fault("kill", "referee", 4*sec, 9*sec)
 			return func() { f.Began = sec }
 		}},
-		{"a gap is late during a cut of a worker", []rule{gapOnTime}, func(w *world) mend {
-			w.leaveOpen(t, 2*sec, 2*sec)
-			w.read(1, 9*sec, 9*sec+ms, *w.entry)
-			cut := w.cut(7*sec, 20*sec, "honest")
-			return func() { cut.Nodes[0] = "ledger-1" }
-		}},
 	})
 }
 

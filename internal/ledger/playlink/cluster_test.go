@@ -30,6 +30,9 @@ func TestMain(m *testing.M) {
 
 // A cluster is real ledger nodes in this process, over simnet and real disks.
 type cluster struct {
+	// wallBehind is how wrong the date is on the nodes and gateways that start from now on.
+	wallBehind time.Duration
+
 	t       testing.TB
 	signer  *proof.Signer
 	network *identity.Network
@@ -116,6 +119,8 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
+	behind := h.cluster.wallBehind
+	server.Wall = func() time.Time { return time.Now().Add(-behind) }
 	restore := h.cluster.restore
 	server.LastRestore = func() *Restore { return &restore }
 	server.rounds.extra.Store(h.cluster.load.Load())
@@ -204,6 +209,8 @@ func (c *cluster) client(name string, lag *atomic.Int64, ledgers ...string) (cli
 	network.Ledgers = ledgers
 	client = NewClient(&network, identity.Issue(c.signer, proof.RoleGateway, name))
 	client.Join(c.restore.Epoch)
+	behind := c.wallBehind
+	client.Wall = func() time.Time { return time.Now().Add(-behind) }
 	client.Lag = func(time.Time) time.Duration { return time.Duration(lag.Load()) }
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

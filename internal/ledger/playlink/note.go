@@ -58,7 +58,7 @@ func (w *notesWait) hearLeader(now time.Time) {
 // readAfterNotes is readTo for a viewer.
 func (g *remote) readAfterNotes(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
 	began := time.Now()
-	view, err := g.readTo(ctx, channel, reach)
+	view, err := g.readDated(ctx, channel, reach)
 	g.mu.Lock()
 	wait := g.notesWait
 	g.mu.Unlock()
@@ -68,5 +68,17 @@ func (g *remote) readAfterNotes(ctx context.Context, channel string, reach playl
 	if !pace.Sleep(ctx, time.Until(wait.until)) {
 		return nil, ctx.Err()
 	}
-	return g.readTo(ctx, channel, reach)
+	return g.readDated(ctx, channel, reach)
+}
+
+// readDated waits while a restarted group has only wall clocks to say whether a gap is due. It soon hears from that position's gateway, or makes the gap.
+func (g *remote) readDated(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
+	for {
+		view, err := g.readTo(ctx, channel, reach)
+		if err != nil || view.Next() >= view.Undated {
+			return view, err
+		} else if !pace.Sleep(ctx, noteEvery) {
+			return nil, ctx.Err()
+		}
+	}
 }

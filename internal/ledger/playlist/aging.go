@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -24,7 +25,8 @@ func deadlineAt(now Time, left time.Duration, ageMs int64) Time {
 }
 
 // recomputeDeadlines charges pending positions for the time that the group's clock did not count. By the leaders' wall clocks, that was outage.
-func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64) {
+// It returns the position after the last that only those clocks can date, or 0.
+func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64) (undated proof.Position) {
 	for i := range ch.pending {
 		s := &ch.pending[i]
 		var deadline *Time
@@ -43,7 +45,11 @@ func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64)
 		} else {
 			*deadline = min(*deadline-min(*deadline, outage), now.Add(left+clockGrace))
 		}
+		if !known && !s.decided {
+			undated = s.entry.Position + 1
+		}
 	}
+	return undated
 }
 
 // gap decides pending[i] as a gap, unless it is decided.
@@ -127,7 +133,8 @@ func (ch *channel) advance(now Time, version uint32, shown func(*Entry)) bool {
 		s.sweep(now, version)
 	}
 	s.ladder, s.broadcast, s.access = ch.ladder, ch.broadcast.Number, ch.bar.Access
-	sameEntries := !moved && !newParts && s.oldest() == oldest
+	s.undated = min(s.undated, ch.next()) // An order may have freed that position.
+	sameEntries := !moved && !newParts && s.oldest() == oldest && s.undated == old.undated
 	sameHeader := s.ended == old.ended && s.broadcast == old.broadcast && s.access == old.access && slices.Equal(s.ladder, old.ladder)
 	if sameEntries && sameHeader {
 		return false

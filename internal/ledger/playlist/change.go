@@ -19,6 +19,7 @@ type viewHeader struct {
 	broadcast       uint64
 	access          Access
 	withdrawals     []Withdrawal // never changed in place
+	undated         proof.Position
 }
 
 // bounds is all of a Change but its entries and parts.
@@ -44,6 +45,7 @@ func DecodeChange(data []byte) (*Change, error) {
 	}
 	header := viewHeader{
 		m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast, accessOf(m.Access), convert(m.Withdrawals, withdrawalOf),
+		proof.Position(m.Undated),
 	}
 	from := Cursor{proof.Position(m.From), uint8(m.FromParts)}
 	change := &Change{bounds{header, proof.Position(m.Oldest), from}, convert(m.Entries, entryOf), convert(m.Parts, partOf)}
@@ -58,7 +60,7 @@ func (ch *Change) Revision() uint64 { return ch.revision }
 
 // Since encodes the view's Change for a receiver that has all that is behind a cursor.
 func (v *View) Since(have Cursor) []byte {
-	header := viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access, v.Withdrawals}
+	header := viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access, v.Withdrawals, v.Undated}
 	b := bounds{header, v.oldest(), have.within(v.oldest(), v.End())}
 	change := b.proto()
 	change.Parts = PartsProto(partsFrom(v.Parts, b.from))
@@ -72,7 +74,7 @@ func (b *bounds) proto() *pb.Change {
 	return &pb.Change{
 		Revision: b.revision, First: uint64(b.first), Discontinuities: b.discontinuities, Ladder: LadderProto(b.ladder),
 		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from.Position), FromParts: uint32(b.from.Parts),
-		Access: b.access.proto(), Withdrawals: convert(b.withdrawals, Withdrawal.proto),
+		Access: b.access.proto(), Withdrawals: convert(b.withdrawals, Withdrawal.proto), Undated: uint64(b.undated),
 	}
 }
 
@@ -87,7 +89,7 @@ func (ch *Change) next() proof.Position { return ch.from.Position + proof.Positi
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
-	v.Broadcast, v.Access, v.Withdrawals = ch.broadcast, ch.access, ch.withdrawals
+	v.Broadcast, v.Access, v.Withdrawals, v.Undated = ch.broadcast, ch.access, ch.withdrawals, ch.undated
 	kept, parts := ch.added, ch.parts
 	switch {
 	case !ch.sound():

@@ -91,7 +91,7 @@ func (m *Machine) Apply(b *pb.Batch) Outcome {
 // tick applies all of a batch but its commands.
 func (m *Machine) tick(b *pb.Batch) (out Outcome) {
 	if b.Begins {
-		m.beginEpoch(b)
+		m.beginEpoch(b, &out)
 	} else if b.Epoch != m.epoch {
 		return Outcome{Void: true}
 	}
@@ -102,7 +102,7 @@ func (m *Machine) tick(b *pb.Batch) (out Outcome) {
 	return out
 }
 
-func (m *Machine) beginEpoch(b *pb.Batch) {
+func (m *Machine) beginEpoch(b *pb.Batch, out *Outcome) {
 	m.epoch, m.epochBegan = b.Epoch, m.now
 	// A wall clock may be wrong, so this only ever brings a gap forward, and only where no reading tells the age.
 	var outage Time
@@ -119,7 +119,11 @@ func (m *Machine) beginEpoch(b *pb.Batch) {
 			ch.uploadLog.age(outage)
 		}
 		if len(ch.pending) > 0 {
-			ch.recomputeDeadlines(m.now, outage, clocks)
+			if undated := ch.recomputeDeadlines(m.now, outage, clocks); undated != ch.shown.undated && m.version >= version7 {
+				ch.shown.undated = undated
+				ch.shown.revision++
+				out.Changed = append(out.Changed, ch.name)
+			}
 			ch.due = ch.nextDue(m.version)
 		}
 	}

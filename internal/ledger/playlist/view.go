@@ -52,6 +52,8 @@ type View struct {
 	Parts []Part
 	// Withdrawals names the bytes of these entries and parts that were found wrong.
 	Withdrawals []Withdrawal
+	// The group cannot tell the age of some position before Undated. Until it shows all of those, a gap may be missing that is due.
+	Undated proof.Position
 
 	kept []Entry // Removed and then Entries
 }

@@ -487,7 +487,9 @@ type Change struct {
 	Parts       []*Part       `protobuf:"bytes,10,rep,name=parts" json:"parts,omitempty"`
 	FromParts   uint32        `protobuf:"varint,11,opt,name=from_parts,json=fromParts" json:"from_parts,omitempty"`
 	Withdrawals []*Withdrawal `protobuf:"bytes,12,rep,name=withdrawals" json:"withdrawals,omitempty"`
-	Access      *Access       `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	// The positions before this may be overdue. From version 7.
+	Undated uint64  `protobuf:"varint,13,opt,name=undated" json:"undated,omitempty"`
+	Access  *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -606,6 +608,13 @@ func (x *Change) GetWithdrawals() []*Withdrawal {
 		return x.Withdrawals
 	}
 	return nil
+}
+
+func (x *Change) GetUndated() uint64 {
+	if x != nil {
+		return x.Undated
+	}
+	return 0
 }
 
 func (x *Change) GetAccess() *Access {
@@ -1049,7 +1058,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xbd\x04\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xd7\x04\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1064,7 +1073,8 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	" \x03(\v2\x19.tombola.playlist.v1.PartR\x05parts\x12\x1d\n" +
 	"\n" +
 	"from_parts\x18\v \x01(\rR\tfromParts\x12A\n" +
-	"\vwithdrawals\x18\f \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\vwithdrawals\x123\n" +
+	"\vwithdrawals\x18\f \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\vwithdrawals\x12\x18\n" +
+	"\aundated\x18\r \x01(\x04R\aundated\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +
