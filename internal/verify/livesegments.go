@@ -28,13 +28,13 @@ func (f *follower) checkSegments(ctx context.Context, media *livePlaylist) error
 		position := media.first() + proof.Position(i)
 		source, err := f.checkSegment(ctx, media, position, listed)
 		this := signedListing{listed, source}
-		if err := cmp.Or(err, this.checkDuration(), this.checkStart(before)); err != nil {
+		if err := cmp.Or(err, this.checkDuration(), this.checkStart(before), f.checkRunsOn(ctx, this, before)); err != nil {
 			return f.errorAt(position, err)
 		}
 		before = this
 	}
 	open := signedListing{media.open, f.inputOfParts(media.next(), media.open.Parts)}
-	if err := open.checkStart(before); err != nil {
+	if err := cmp.Or(open.checkStart(before), f.checkRunsOn(ctx, open, before)); err != nil {
 		return f.errorAt(media.next(), err)
 	}
 	return nil

@@ -141,16 +141,21 @@ func (f *follower) endOfPart(position proof.Position, parts []*m3u8.MediaPart, i
 	return earliest, latest, err
 }
 
-// frameTimes returns when each frame is decoded, from the first: the pictures, if there are any. It has none for what no player could read.
-func frameTimes(media []byte) (times []time.Duration) {
+// leadingUnits returns the pictures, or the sound if there are none. It has nothing for what no player could read.
+func leadingUnits(media []byte) []mpegts.AccessUnit {
 	info, err := mpegts.Scan(media)
 	if err != nil {
 		return nil
 	}
-	units := info.Video.Units
-	if len(units) == 0 {
-		units = info.Audio.Units
+	if len(info.Video.Units) == 0 {
+		return info.Audio.Units
 	}
+	return info.Video.Units
+}
+
+// frameTimes returns when each of those is decoded, from the first.
+func frameTimes(media []byte) (times []time.Duration) {
+	units := leadingUnits(media)
 	for _, unit := range units {
 		times = append(times, time.Duration(unit.DTS.Sub(units[0].DTS))*time.Millisecond/mpegts.TicksPerMs)
 	}
