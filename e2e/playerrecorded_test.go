@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -160,6 +161,21 @@ func TestPlayerKeepsItsPlaceInARecordingThatFailsToLoad(t *testing.T) {
 		p.open(cache + "/watch/" + id + "#t=68")
 		p.shows("#state", "^The recording has ended$")
 		require.Equal(t, "1034,1038,1039", p.eval(`[...document.querySelectorAll("#segments li")].map((tile) => tile.textContent)`))
+	})
+	t.Run("the last two are damaged in the store", func(t *testing.T) {
+		p, proxy := p.in(t), proxyTo(t, n.Gateways[0].URL())
+		gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if regexp.MustCompile(`/3[89]\.ts$`).MatchString(r.URL.Path) {
+				http.Error(w, recording.ErrDamaged.Error(), http.StatusInternalServerError)
+				return
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		t.Cleanup(gateway.Close)
+		cache, _, _ := failingCache(t, gateway.URL)
+		p.open(cache + "/watch/" + id + "#t=74")
+		p.shows("#state", "^The recording has ended$")
+		require.Equal(t, "1037", p.eval(`[...document.querySelectorAll("#segments li")].map((tile) => tile.textContent)`))
 	})
 	t.Run("its channel is suspended", func(t *testing.T) {
 		p := p.in(t)

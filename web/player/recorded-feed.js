@@ -10,6 +10,9 @@ import { HttpError } from "./gateways.js";
 import { audioRendition } from "./proof.js";
 import { causeOf, Steps, Undecodable } from "./steps.js";
 
+/** @param {unknown} error */
+const isDamagedInStore = (error) => error instanceof HttpError && error.message.startsWith("the stored copy");
+
 export class RecordedFeed {
   #ladder;
   #viewer;
@@ -128,7 +131,9 @@ export class RecordedFeed {
       // An outage loses the viewer nothing, since the segment will be there afterwards.
       const damaged = causeOf(error) === "refused" || (error instanceof HttpError && error.status === 500);
       this.#failures += Number(damaged);
-      if (!damaged || number >= this.#skipsBefore) throw error;
+      // At a recording's end no later entry can tell, so the recorder's own word is taken.
+      const lost = number < this.#skipsBefore || (stuck && this.#last !== undefined && isDamagedInStore(error));
+      if (!damaged || !lost) throw error;
     }
   }
 

@@ -11,4 +11,7 @@ A suspended channel's recordings had the same words as deleted ones. They now ha
 
 **Test.** `TestPlayerKeepsItsPlaceInARecordingThatFailsToLoad`.
 
-**Cost.** A damaged segment makes a short stall, where it could be passed unseen. If the very last is damaged, the player says "Unavailable", and not that it has ended.
+**Cost.** A damaged segment makes a short stall, where it could be passed unseen.
+
+**The first cure stuck at the end.** If the very last segment was damaged, no later one could tell, and the player said "Unavailable" for good. A rewound viewer then never came back to the channel.
+But a gateway's 500 for damage has its own words, which no failing cache sends. After three of those the player goes on, provided that it has played something.
