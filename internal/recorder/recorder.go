@@ -82,9 +82,10 @@ type Recorder struct {
 	// recorders, date and fed are from the last feed.
 	recorders []*v1.Recorder
 	date      uint64
-	fed       time.Time
-	writes    int
-	health    health
+	// The last feed was asked for at feedAsked, and came at fed.
+	feedAsked, fed time.Time
+	writes         int
+	health         health
 }
 
 // New returns a recorder that goes on with what its spool holds.
@@ -122,7 +123,7 @@ func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 	if r.life.Err() != nil {
 		return nil
 	}
-	r.recorders, r.date, r.fed = feed.Recorders, uint64(feed.UnixMs), time.Now()
+	r.recorders, r.date, r.feedAsked, r.fed = feed.Recorders, uint64(feed.UnixMs), asked, time.Now()
 	mayLease := standInsHaveStopped(feed.Recorders, r.Identity.Certificate.Name)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))

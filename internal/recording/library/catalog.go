@@ -98,6 +98,14 @@ func (l *Library) current(ctx context.Context, channel recording.Channel) (Summa
 	}
 }
 
+// currentToClip is current, once the recorder has all that the caller may have seen listed.
+func (l *Library) currentToClip(ctx context.Context, channel recording.Channel) (Summary, error) {
+	if err := l.reader.CatchUp(ctx, channel); err != nil {
+		return Summary{}, err
+	}
+	return l.current(ctx, channel)
+}
+
 // newestHead needs no store for a recording that the recorder knows to be live.
 func (l *Library) newestHead(ctx context.Context, channel recording.Channel) (*recording.Head, error) {
 	if ref, known := l.reader.Newest(channel); known {

@@ -80,7 +80,7 @@ func (l *Library) findClaim(ctx context.Context, r ClipRequest, now uint64) (new
 }
 
 func (l *Library) writeClaim(ctx context.Context, r ClipRequest, ref recording.Ref, now uint64) (clipPlan, error) {
-	source, err := l.presentHead(ctx, r.Channel, r.ID, 0)
+	source, err := l.headToClip(ctx, r)
 	if err != nil {
 		return clipPlan{}, err
 	}
@@ -100,4 +100,16 @@ func (l *Library) writeClaim(ctx context.Context, r ClipRequest, ref recording.R
 	draft.NoteDate(now)
 	pack := draft.Sign(l.network, l.recorder, false)
 	return planOf(pack.Head, order), l.store.Write(ctx, pack)
+}
+
+// headToClip has all that was listed before the request. For one that names a channel, currentToClip has seen to that.
+func (l *Library) headToClip(ctx context.Context, r ClipRequest) (*recording.Head, error) {
+	head, err := l.presentHead(ctx, r.Channel, r.ID, 0)
+	if err != nil || head.Closed() || r.OfChannel {
+		return head, err
+	}
+	if err := l.reader.CatchUp(ctx, r.Channel); err != nil {
+		return nil, err
+	}
+	return l.presentHead(ctx, r.Channel, r.ID, 0)
 }

@@ -37,6 +37,7 @@ func (l *Library) Handler(roleOf func(*http.Request) proof.Role) http.Handler {
 	forGateways.Handle("POST "+PathPrefix+thumbnailCall, limited(filesAtOnce, serve(l.thumbnail, sendFile)))
 	forGateways.Handle("POST "+PathPrefix+liveThumbnailCall, serve(l.liveThumbnail, sendFile))
 	forAdmins := http.NewServeMux()
+	forAdmins.Handle("POST "+PathPrefix+currentCall, serve(l.currentToClip, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+listCall, serve(l.list, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+describeCall, serve(l.describe, sendJSON))
 	forAdmins.Handle("POST "+PathPrefix+deleteCall, serve(l.delete, sendJSON))

@@ -51,6 +51,8 @@ type Recorder interface {
 	Newest(recording.Channel) (ref recording.Ref, known bool)
 	// NextIsDue reports whether a segment is listed for a recording that the store does not have yet.
 	NextIsDue(recording.Channel) bool
+	// CatchUp returns once a channel's recordings can be read up to all that was listed before the call.
+	CatchUp(context.Context, recording.Channel) error
 	// Withdrawals returns those of a channel that the store may lack, and how many the recorder has heard of in all.
 	Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int)
 	// Date is the ledger's, in Unix ms.

@@ -144,6 +144,9 @@ func (Owner) Date() uint64 { return Written + 3_600_000 }
 // Newest implements library.Recorder.
 func (Owner) Newest(recording.Channel) (ref recording.Ref, known bool) { return ref, false }
 
+// CatchUp implements library.Recorder.
+func (Owner) CatchUp(context.Context, recording.Channel) error { return nil }
+
 // NextIsDue implements library.Recorder.
 func (Owner) NextIsDue(recording.Channel) bool { return false }
 
