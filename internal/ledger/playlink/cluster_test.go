@@ -32,6 +32,8 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	// wallBehind is how wrong the date is on the nodes and gateways that start from now on.
 	wallBehind time.Duration
+	// activeVersion, if set, is the one that those nodes write.
+	activeVersion uint32
 
 	t       testing.TB
 	signer  *proof.Signer
@@ -119,6 +121,9 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
+	if active := h.cluster.activeVersion; active != 0 {
+		server.ActiveVersion = func() uint32 { return active }
+	}
 	behind := h.cluster.wallBehind
 	server.Wall = func() time.Time { return time.Now().Add(-behind) }
 	restore := h.cluster.restore

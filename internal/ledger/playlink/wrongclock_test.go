@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/version"
 )
 
 func TestAGapIsOnTimeThoughTheLedgerRestartsWithItsClocksBehindAndTheGatewayGone(t *testing.T) {
@@ -29,7 +30,7 @@ func requireGapAfterRestart(t *testing.T, leased bool) {
 			h.kill()
 		}
 		time.Sleep(7 * time.Second)
-		c.wallBehind = time.Hour
+		c.wallBehind, c.activeVersion = time.Hour, version.Newest
 		for _, h := range c.hosts {
 			h.start()
 		}
