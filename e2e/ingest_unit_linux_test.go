@@ -17,10 +17,13 @@ import (
 func startUnit(t *testing.T, node *cluster.Node, instance string) (_ *cluster.Process, serves bool) {
 	unit, err := os.ReadFile("../deploy/tombola-ingest@.service")
 	require.NoError(t, err)
-	line := regexp.MustCompile(`(?m)^ExecStart=\S+ (.*)`).FindSubmatch(unit)[1]
-	args := strings.Fields(strings.NewReplacer("%i", instance, "/etc/tombola/ingest.yaml", node.ConfigFile()).Replace(string(line)))
-	log := filepath.Join(t.TempDir(), "log")
-	process, err := cluster.Spawn(exec.Command(binary, args...), log)
+	setting := func(name string) []string {
+		line := regexp.MustCompile(`(?m)^` + name + `=(.*)`).FindSubmatch(unit)[1]
+		return strings.Fields(strings.NewReplacer("%i", instance, "/etc/tombola/ingest.yaml", node.ConfigFile()).Replace(string(line)))
+	}
+	cmd, log := exec.Command(binary, setting("ExecStart")[1:]...), filepath.Join(t.TempDir(), "log")
+	cmd.Env = append(os.Environ(), setting("Environment")...)
+	process, err := cluster.Spawn(cmd, log)
 	require.NoError(t, err)
 	t.Cleanup(process.Kill)
 	eventually(t, "the instance to serve or stop", func() bool {

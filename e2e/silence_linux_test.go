@@ -98,3 +98,21 @@ func TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved(t *testin
 	require.Positive(t, account.Repaid)
 	require.Zero(t, account.Owed)
 }
+
+func TestTheUploadInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere(t *testing.T) {
+	t.Parallel()
+	workers := &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-work/") }}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Customize: func(node *cluster.Node) {
+		if node.Name == "gateway-1" {
+			workers.front(node)
+		}
+	}})
+	c := n.createChannel("moves")
+	require.NoError(t, uploadClip(bounded(t), n.Gateways[0], c.StreamKey, 0))
+	workers.cut.Store(true)
+	t.Log(uploadClip(bounded(t), n.Gateways[0], c.StreamKey, 1)) // ffmpeg reads no answer.
+	awaitSegments(t, c, 2)
+	entries, err := n.viewer(c.Name).read(n.Gateways[1], "240p")
+	require.NoError(t, err)
+	require.False(t, entries[1].gap, "it is a gap, though another gateway has workers")
+}

@@ -10,7 +10,7 @@ import (
 type ingestCommand struct {
 	Node
 	TakeOver bool   `help:"Take the ports of the running process that has the same key name, if any. That one keeps its encoders."`
-	Instance uint64 `placeholder:"NUMBER" help:"With --take-over, replace only an instance with a lower number, and otherwise stop."`
+	Instance uint64 `env:"TOMBOLA_INSTANCE" placeholder:"NUMBER" help:"With --take-over, replace only an instance with a lower number, and otherwise stop."`
 }
 
 func (c ingestCommand) Run(ctx context.Context) error {

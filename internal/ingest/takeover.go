@@ -115,8 +115,10 @@ func (b *Broadcast) startWith(first datedChunk, why func() (playlist.Switch, err
 	}
 	b.flights.Wait() // Those of its last time on air read the request.
 	b.request.Flaw = flawOf(b.cutter)
-	if err := b.server.Preview(context.WithoutCancel(b.ctx), &b.request, first.Chunk); err != nil {
-		return err
+	if !b.server.Publisher { // Its start carries its preview.
+		if err := b.server.Preview(context.WithoutCancel(b.ctx), &b.request, first.Chunk); err != nil {
+			return err
+		}
 	}
 	reason, err := why()
 	if err != nil {

@@ -112,8 +112,6 @@ func (remote) Passphrase(context.Context, string) (string, error) { return "", n
 
 func (remote) Admit(context.Context, ingest.Start) (ends uint64, err error) { return 0, nil }
 
-func (remote) Preview(context.Context, *proof.Header, []byte, *proof.Source) error { return nil }
-
 func (remote) ReadPlaylist(context.Context, string) (*playlist.View, error) {
 	return nil, errors.ErrUnsupported
 }

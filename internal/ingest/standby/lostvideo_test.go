@@ -44,6 +44,17 @@ func TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo(t *testing.T) {
 	}
 }
 
+func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
+	if knownbug.Fails(t, videoWasLost) {
+		return
+	}
+	withPair(t, relay(6*time.Second), relay(6*time.Second), 0, func(s *story) {
+		s.primary.silent.Store(true)
+		time.Sleep(50 * time.Second)
+		require.Zero(s.t, s.lostVideo(), videoWasLost)
+	})
+}
+
 // Until its next file comes, this uploader looks just like the dead one above.
 func TestNoStandbyFencesAnUploaderWhoseKeyframeIsLate(t *testing.T) {
 	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {

@@ -7,11 +7,11 @@
 **Cause.** It handed a segment back only if no worker had been given it, so as not to buy it twice. One that was arriving at the cut waited for its deadline.
 
 **Fix.** A gateway that hears no worker, while another does, hands back every segment that has no output yet. Its tickets are void. A worker that hands in its result after all is paid, and the fund repays that unasked.
-A tenant could bring this about only by running every worker, and the fund's limits on refunds still hold.
+A tenant could bring this about only by running every worker of that gateway, and the fund's limits on refunds still hold.
 
 **A first fix was taken out.** It waited 2.5 s, and left the refund to staff. It also failed the lab's story `one-way`, in which workers hear a gateway that does not hear them, and so make what is then bought again.
-The audit allowed a second purchase only after a fault between a gateway and the ledger, its peers or its sender. It now counts this one as `bought_unheard`, if the lab had cut that gateway from every worker. The other short stories allow none. Two gateways that charge for one position still break a rule.
+The audit allowed a second purchase only after a fault between a gateway and the ledger, its peers or its sender. It now counts this one as `bought_unheard`, if the lab had cut that gateway from every worker. A scenario allows none unless it says so. Two gateways that charge for one position still break a rule.
 
 **Tests.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`, `TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved`, and the audit's `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`.
 
-**Cost.** The fund may bear a segment or two for each of the gateway's channels. A segment that cannot move is still a gap: an upload's, or one from the gateway's own ports.
+**Cost.** The fund may bear a segment or two for each of the gateway's channels. An upload needed no change, since the gateway passes on a file that it sends away: `TestTheUploadInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAStandbyThatCouldNotGoOnAirIsDroppedThoughItsFirstPreviewPassed`.
 
-**Cost.** A thirtieth of each standby's bytes go to a gateway. A publisher's standby still has no preview until it starts, since the push has no such request.
+**Cost.** A thirtieth of each standby's bytes go to a gateway. A publisher's standby had no preview at all, and the push has a new request for it: `TestAPublishersStandbyThatCouldNotGoOnAirIsDropped`.

@@ -14,6 +14,9 @@ A wrong first try: the returning primary counted as even after 10 s, and then to
 **What is left.** A relay's process holds the last segment of each burst until the next burst shows where that ends. If it dies just before then, that video is 2 s old. It shows as dead 1.75 s later, and the backup's segment that begins the missing video may have ended 2 s earlier still.
 At 5.75 s that has no time to be listed. 2 of 80 such stories lost video, 70 ms at most. A shorter wait would replace primaries that are only moving between gateways.
 
-**Tests.** `TestAStandbyGoesOnFromEverySenderThatFails` and `TestAPrimaryReturnsFromEveryBackupWithNoVideoLost`. `TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo` is marked.
+A tester showed more: with two relays whose bursts are 6 s apart, a silent primary lost 4 to 10 s. Its silence is no failure before its next burst is due, and by then the backup's burst can be 6 s old.
+With a wait of 3 s, two healthy relays replaced each other again and again in the simulation, much as [a tester had also reported](backup-in-bursts-never-goes-on-air.md). It is [the uploader's dilemma](failover-from-a-dead-uploader-loses-video.md).
+
+**Tests.** `TestAStandbyGoesOnFromEverySenderThatFails` and `TestAPrimaryReturnsFromEveryBackupWithNoVideoLost`. `TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo` and `TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo` are marked.
 
 **Cost.** A switch from a relay can show 7 s twice. An SRT relay that was killed since its last burst can win the channel, and then loses it to the next standby.
