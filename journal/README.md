@@ -87,6 +87,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway tells the group of a position, whether or not it can work on it](decisions/ingest/telling-apart-from-working.md)
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
+- [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 
 ### Lab
 
@@ -106,6 +107,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One active version for the whole network](decisions/ledger/active-version.md)
 - [Carrying left-out decisions over](decisions/ledger/carrying-decisions-over.md)
 - [Parts in the one history](decisions/ledger/committed-parts.md)
+- [What a node still has to do after it has said "done"](decisions/ledger/duties-after-done.md)
 - [A new node copies the ledger as a learner that no entry records](decisions/ledger/learners.md)
 - [Leases: one commit after a segment's last byte](decisions/ledger/leases.md)
 - [What a commit costs](decisions/ledger/ledger-batching.md) *(replaced in part)*
@@ -129,6 +131,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader with a slow disk, and a leader left alone](decisions/ledger/slow-leaders.md)
 - [A leader that is short of CPU spreads its groups](decisions/ledger/spread-by-cpu.md)
 - [Upgrades on air, and naming a mismatch](decisions/ledger/upgrades-on-air.md)
+- [Where the ledger and its restores fall short of the brief, and why that stays](decisions/ledger/what-the-ledger-cannot-promise.md)
 
 ### Measurements
 
@@ -157,6 +160,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Why an overloaded gateway bought renditions again](decisions/overload/buying-in-overload.md)
 - [A gateway that falls behind](decisions/overload/falling-behind.md) *(replaced in part)*
 - [Making `memory_mb` a bound](decisions/overload/memory-budget.md)
+- [A starved gateway lets the newest viewers in first](decisions/overload/newest-first.md)
 - [Viewers get the CPU that broadcasts leave](decisions/overload/readers.md)
 - [Should a gateway that loses its CPU refuse at once?](decisions/overload/starved-gateway.md)
 - [A full fleet that keeps its channels whole](decisions/overload/steady-full-fleet.md)
@@ -167,6 +171,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The ledger keeps what a dry account owes its workers](decisions/payments/arrears.md)
 - [Paying for a source that does not decode](decisions/payments/damaged-sources.md)
 - [Charge for what was listed, and let a fund repay the rest](decisions/payments/fund.md)
+- [One book for each earned debt, so that any run can pay it](decisions/payments/kept-debts.md)
 - [A draw that comes before its voids](decisions/payments/late-voids.md)
 - [A win that needs neither its worker nor its gateway](decisions/payments/lodged-tickets.md)
 - [What an operator can check](decisions/payments/operators-records.md)
@@ -188,6 +193,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recording's playlists treat gaps otherwise than live ones](decisions/recording/gaps-in-stock-players.md)
 - [A recording's viewers wait out an outage](decisions/recording/hold-through-outages.md)
 - [Segments wait five minutes for recorders that are late](decisions/recording/late-recorders.md)
+- [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
@@ -277,6 +283,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What playlists declare, and the time](decisions/viewers/playlist-tags.md) *(replaced in part)*
 - [The playlist says who may watch](decisions/viewers/private-playback.md)
 - [What stock players need](decisions/viewers/stock-players.md)
+- [Where proofs fall short of the brief, and why that stays](decisions/viewers/what-proofs-cannot-promise.md)
 
 ## Bugs
 
@@ -291,6 +298,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A second referee could bar an output that the first had cleared](bugs/checks/cleared-then-rejected.md)
 - [Clips kept withdrawn video](bugs/checks/clips-keep-withdrawn-video.md)
 - [A source whose colour changed convicted nobody](bugs/checks/colour-change-convicts-nobody.md)
+- [An open dispute lapsed after a day](bugs/checks/dispute-lapses-after-a-day.md)
 - [An open dispute was lost if every ledger node was replaced](bugs/checks/dispute-lost-with-every-node.md)
 - [A large dispute never reached a referee](bugs/checks/dispute-starves.md)
 - [An output was listed first, and checked afterwards](bugs/checks/doubted-output-is-listed.md)
@@ -299,6 +307,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A ledger node that was replaced got no evidence](bugs/checks/evidence-not-copied.md)
 - [Bytes that failed at one gateway were listed by another, after a ledger outage](bugs/checks/failed-bytes-at-another-gateway.md)
 - [A gateway listed the bytes that it had seen fail, when they were sent again](bugs/checks/failed-bytes-listed-on-retry.md)
+- [Bytes that failed at a cut-off gateway were listed at another](bugs/checks/failed-bytes-of-a-cut-off-gateway.md)
 - [A failed check that only a cut-off node has](bugs/checks/failed-check-on-a-cut-off-node.md)
 - [ffmpeg ran unconfined beside a key, with only a warning](bugs/checks/ffmpeg-runs-unconfined-behind-a-warning.md)
 - [A referee's finding was lost if the nodes restarted during a ledger outage](bugs/checks/finding-lost-in-restart.md)
@@ -306,11 +315,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One cheat filled the docket, and the next went free](bugs/checks/full-docket-frees-second-cheat.md)
 - [Gateways served video that they knew to be wrong](bugs/checks/gateways-serve-withdrawn-video.md)
 - [Wrong video is only half withdrawn if its gateway dies](bugs/checks/half-withdrawn-video.md)
+- [One account's hard sources cost other accounts renditions](bugs/checks/hard-sources-cost-other-accounts.md)
 - [Disputes without evidence had honest work bought twice for a day](bugs/checks/honest-accused-for-a-day.md)
 - [A referee's killed ffmpeg counted as damage, and freed the cheat](bugs/checks/killed-search-frees-cheat.md)
 - [Four leads in checks, from reading](bugs/checks/leads-in-checks.md)
 - [A listing committed after its own check had failed](bugs/checks/listing-commits-after-finding.md)
 - [The longest way of a ban took over 10 s](bugs/checks/longest-way-of-a-ban.md)
+- [A look back died with its gateway](bugs/checks/look-back-dies-with-its-gateway.md)
 - [The MP4 of a clip with nothing left got 503 for good](bugs/checks/mp4-of-a-withdrawn-clip-gets-503.md)
 - [Two nodes that lacked disputes vouched for each other](bugs/checks/new-node-serves-without-disputes.md)
 - [An open group of H.264 with zeros convicted nobody](bugs/checks/open-group-convicts-nobody.md)
@@ -340,18 +351,24 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ingest
 
 - [A backup that sent in bursts never went on air](bugs/ingest/backup-in-bursts-never-goes-on-air.md)
-- [A backup takes the last positions of a primary that finished in an outage](bugs/ingest/backup-takes-a-finished-primarys-positions.md)
+- [A backup took the last positions of a primary that finished in an outage](bugs/ingest/backup-takes-a-finished-primarys-positions.md)
 - [A backup threw off a healthy publisher or uploader](bugs/ingest/backup-throws-off-a-healthy-sender.md)
 - [The manual's HAProxy closed the encoders of living processes](bugs/ingest/balancer-closes-living-encoders.md)
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
-- [An old ingest unit that crashes takes the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
+- [An old ingest unit that crashed took the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
 - [A dead connection took the channel from the live one](bugs/ingest/dead-connection-takes-channel.md)
+- [Segments that could not begin a broadcast left a hole with no gap](bugs/ingest/dropped-first-segments-get-no-gap.md)
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
 - [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
-- [A gateway that loses its workers makes gaps before its channels move](bugs/ingest/gaps-at-a-gateway-without-workers.md)
+- [A failover from a dead uploader loses video](bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
+- [A switch from a sender with more latency lost frames](bugs/ingest/failover-from-srt-loses-frames.md)
+- [A finish beside a standby that could not start was announced as lost](bugs/ingest/finish-beside-a-stuck-standby-is-lost.md)
+- [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
+- [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
+- [An auth webhook that hung held an encoder for 10 s, where the manual said 5](bugs/ingest/hanging-auth-webhook-holds-an-encoder.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
 - [A new key left the playlist open if its gateway restarted](bugs/ingest/new-key-leaves-the-playlist-open.md)
@@ -370,7 +387,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A publisher let a segment die on a slow path](bugs/ingest/publisher-slow-path.md)
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
 - [`tombola publish` exited 0 though nothing was listed](bugs/ingest/publisher-succeeds-with-only-gaps.md)
-- [A push reopens a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
+- [A push reopened a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
 - [A refused push fixed the ladder of a broadcast that had not begun](bugs/ingest/refused-push-fixes-a-ladder.md)
@@ -379,6 +396,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A broadcast that started again skipped segments](bugs/ingest/restart-skips-segments.md)
 - [A returning primary was signed over 30 s in the past](bugs/ingest/returning-primary-has-old-dates.md)
 - [The first segment after funds return is lost in an old gap](bugs/ingest/reused-position-had-become-a-gap.md)
+- [The lab's sender lost a segment at a reused position, and the product's does not](bugs/ingest/reused-position-in-the-labs-sender.md)
 - [A rolling restart lost the frames of an encoder that had just moved](bugs/ingest/rolling-restart-loses-moved-encoder.md)
 - [A starved gateway listed segments 18 s late](bugs/ingest/segments-dated-by-their-reading.md)
 - [A segment that only a frozen gateway has gets no gap in time](bugs/ingest/segments-that-nobody-can-report.md)
@@ -398,6 +416,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A standby was previewed only once](bugs/ingest/standby-previewed-once.md)
 - [A standby that had missed one answer never went on air](bugs/ingest/standby-that-missed-an-answer.md)
 - [A stream whose start waited for the ledger was listed up to 12 s late](bugs/ingest/start-in-outage-lists-late.md)
+- [After a stall of its uplink, a stream's segments were listed over 6 s after they came](bugs/ingest/stream-stays-behind-after-a-stall.md)
+- [A switch from or to a sender in bursts lost video](bugs/ingest/switches-of-relays-lose-video.md)
 - [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
 - [A warning to ffmpeg lost the last 21 to 25 s of a film](bugs/ingest/warning-loses-the-end-of-a-film.md)
@@ -405,6 +425,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Ledger
 
 - [`ledger add` stopped the ledger until the newcomer had its snapshot](bugs/ledger/add-stops-ledger.md) *(replaced in part)*
+- [A busy ledger stayed behind after an outage](bugs/ledger/busy-ledger-stays-behind.md)
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
@@ -412,6 +433,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One peer with a hung disk kept an empty ledger node from serving](bugs/ledger/hung-peer-keeps-node-waiting.md)
 - [A large command caused elections for ever on a slow link](bugs/ledger/large-command-causes-elections.md)
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
+- [After a restart with the clocks behind, a gap could be 4 s late](bugs/ledger/late-gap-after-a-restart-with-wrong-clocks.md)
 - [Gaps came after their 6 s](bugs/ledger/late-gaps.md)
 - [A leader whose link was full kept the lead](bugs/ledger/leader-on-a-full-link.md)
 - [A publisher could erase its usage with a leap](bugs/ledger/leap-erases-usage.md)
@@ -457,6 +479,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 ### Payments
 
 - [The fund paid out more than an account's deposit and reserve](bugs/payments/advance-with-no-pledge.md)
+- [Arrears waited for a gateway that was away](bugs/payments/arrears-wait-for-an-absent-gateway.md)
 - [Books were paid out without their voids](bugs/payments/books-drawn-without-voids.md)
 - [Renditions were bought again on a host that took CPU away](bugs/payments/bought-again-on-a-busy-host.md)
 - [A gateway that was cut off from its peers bought segments that others then bought again](bugs/payments/bought-twice-after-a-cut.md)
@@ -480,6 +503,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
 - [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
+- [A publisher could hide video from its usage](bugs/payments/publisher-hides-video-from-usage.md)
 - [A worker raised its rate in mid-job, and was paid twenty times the cap](bugs/payments/rate-raised-in-mid-job.md)
 - [A result that was handed in late could be paid twice](bugs/payments/recalled-result-paid-twice.md)
 - [Usage priced a refereed job at the default rate](bugs/payments/refereed-job-has-the-default-price.md)
@@ -496,10 +520,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
 - [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
 - [A nearly dry account is refused for a few seconds after its channel moves](bugs/payments/small-account-refused-after-a-move.md)
+- [Arrears that both balances had paid went back to the deposit](bugs/payments/split-arrears-go-back-to-the-deposit.md)
 - [A starved link is taken for a silent sender](bugs/payments/starved-link-looks-silent.md) *(replaced in part)*
 - [A starved worker makes the audit blame its gateway](bugs/payments/starved-worker-misleads-audit.md)
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
 - [A gateway that stopped cleanly left a vanished worker's tickets standing](bugs/payments/stop-leaves-tickets.md)
+- [A gateway that stopped or died dropped an earned debt](bugs/payments/stopped-gateway-drops-an-earned-debt.md)
 - [A task reaches its worker after its position is shown](bugs/payments/task-arrives-after-its-position-is-shown.md)
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
@@ -510,35 +536,44 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recorders took a bare mount point for their store](bugs/recording/bare-mount-point.md)
 - [Clips and thumbnails counted gaps that the playlist leaves out](bugs/recording/clip-cut-early.md)
 - [A clip was refused as over 128 MiB, though its MP4 would have had 125](bugs/recording/clip-refused-though-its-mp4-fits.md)
+- [One damaged pack stopped a channel's recording, listing and erasure](bugs/recording/damaged-pack.md)
 - [The end of a deleted recording came back](bugs/recording/deleted-end-comes-back.md)
 - [A deleted channel's private video entered its namesake's recording](bugs/recording/deleted-video-enters-a-namesakes-recording.md)
 - [A deleted recording kept its packs in a folder](bugs/recording/deletion-left-packs.md)
 - [Recorders exited if the whole network restarted without the store](bugs/recording/exit-after-a-cold-start.md)
 - [An export kept a withdrawn segment, and never replaced a damaged one](bugs/recording/export-keeps-withdrawn-and-damaged-files.md)
 - [A folder that could not be listed was taken for an empty one](bugs/recording/failed-listing-taken-for-empty.md)
+- [A network's first recorder recorded nothing until the ledger was upgraded](bugs/recording/first-recorder-and-an-old-ledger.md)
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)
 - [Nothing could be deleted from a full store](bugs/recording/full-store.md)
 - [Gateways went on using revoked recorders](bugs/recording/gateways-use-revoked-recorders.md)
+- [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
+- [A live clip lacked the segment that was just listed](bugs/recording/live-clip-lacks-the-newest-segment.md)
 - [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
 - [A loss got no gap if no recorder ran for over an hour](bugs/recording/loss-with-no-gap.md)
 - [Clips were refused, lost their sync, or had pictures out of order](bugs/recording/mp4-had-its-own-idea-of-media.md)
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
 - [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
 - [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
-- [Five faults of recordings that are still open](bugs/recording/open-faults-of-the-store.md)
+- [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
+- [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
+- [A ready recording of only gaps had no playlist](bugs/recording/only-gaps.md)
 - [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
 - [Segments were gone before a late recorder asked](bugs/recording/recorders-late-for-a-segment.md)
 - [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
+- [A repeated request made a second clip](bugs/recording/repeated-clip.md)
 - [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
+- [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
+- [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md)
 - [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
 
 ### Restores
@@ -593,6 +628,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore dropped what it listed as carried over](bugs/restores/restore-drops-what-it-carried.md)
 - [A restored ledger forfeited a bond that staff had given back](bugs/restores/restore-forfeits-overturned-bond.md)
 - [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md) *(replaced)*
+- [A restore lost open disputes and convictions' evidence](bugs/restores/restore-loses-evidence.md)
 - [A restore lost the events that were waiting](bugs/restores/restore-loses-waiting-events.md)
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
 - [After a restore, a cheat's payers got no refund](bugs/restores/restore-shrinks-refund.md) *(replaced)*
@@ -630,6 +666,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Staff
 
+- [Four alerts could miss their trouble](bugs/staff/alerts-that-never-fire.md)
 - [A call that had timed out was made after its repeat](bugs/staff/api-call-lands-after-its-repeat.md)
 - [Five odd inputs got the wrong answer from the API](bugs/staff/api-odd-input.md)
 - [An API token was not judged again after a wait](bugs/staff/api-token-outlives-its-revocation-in-a-wait.md)
@@ -640,11 +677,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Without a quorum, the console said that there were no recorders](bugs/staff/console-lists-no-recorders-in-an-outage.md)
 - [The console named the wrong account as running dry](bugs/staff/console-prices-by-a-guess.md)
 - [A customer that kept changing its channel kept staff from suspending it](bugs/staff/customer-holds-off-suspension.md)
+- [A gateway that is cut off from the ledger goes on answering a revoked key](bugs/staff/cut-off-gateway-misses-a-revocation.md)
 - [On a busy machine, `tombola dev` killed a ledger node as it stopped](bugs/staff/dev-kills-its-ledger.md)
 - [`tombola dev` overwrote a real network's admin key](bugs/staff/dev-overwrites-admin-key.md)
 - [A gateway hung up on encoders, and the console then blamed them](bugs/staff/dropped-encoder-blamed.md)
 - [A config file with an empty section started a node on its defaults](bugs/staff/empty-config-sections-start.md)
 - [An empty `gateway.http` listened on every interface](bugs/staff/empty-http-listens-everywhere.md)
+- [A field that is given twice skips the API's validation](bugs/staff/field-given-twice-skips-validation.md)
 - [A fresh gateway had no metric for refusals](bugs/staff/first-refusal-has-no-metric.md)
 - [A frozen gateway made ingest processes look dead](bugs/staff/frozen-gateway-hides-ingest-processes.md)
 - [`funds.empty` came twice within seconds](bugs/staff/funds-event-twice.md)
@@ -673,9 +712,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An owner could have a suspension and its usage forgotten](bugs/staff/owner-has-a-channel-forgotten.md)
 - [Edits that a node sent on to the leader used up their owner's allowance](bugs/staff/refused-edits-use-allowance.md)
 - [A channel went off air with `replaced` as its last event](bugs/staff/replaced-is-last-word.md)
+- [A channel's recordings get 404 just after its resumption has returned](bugs/staff/resumed-channel-gets-404.md)
+- [A deletion that is tried again says 404 while the channel is still served](bugs/staff/retried-deletion-says-gone-too-soon.md)
 - [One channel's `Retry-After` or 410 silenced every gateway](bugs/staff/retry-after-holds-all.md)
 - [A console and an API outlived their admin key](bugs/staff/revoked-admin-key-goes-on-serving.md)
 - [A revoked admin key made money after the ledger restarted](bugs/staff/revoked-admin-makes-money.md)
+- [A revoked gateway's proofs verify](bugs/staff/revoked-gateways-proofs.md)
 - [A broadcast could list video and make no event](bugs/staff/short-broadcast-without-events.md)
 - [The network's state improved a minute into a gateway's outage](bugs/staff/state-improves-in-an-outage.md)
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
@@ -689,6 +731,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Tests and docs
 
+- [The audit did not know arrears](bugs/tests-and-docs/audit-does-not-know-arrears.md)
 - [The documents disagreed in thirteen places](bugs/tests-and-docs/documents-disagreed.md)
 - [Tests that had been eased after they failed](bugs/tests-and-docs/eased-tests.md)
 - [The lab closed a far worker's link ahead of its last results](bugs/tests-and-docs/far-link-closed-early.md)
@@ -742,19 +785,24 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
+- [A last file that its closing playlist had made a gap was listed after that gap](bugs/uploads/last-file-listed-after-its-gap.md)
 - [A lone uploader got 409 after a pause of the ledger](bugs/uploads/lone-uploader-fenced.md)
 - [An uploader was taken for a rival of its own](bugs/uploads/lone-uploader-is-its-own-rival.md)
 - [Uploads that were lost on their way got no gap](bugs/uploads/lost-files-get-no-gap.md)
+- [With reset timestamps, some lost uploads got no gap](bugs/uploads/lost-files-with-reset-timestamps.md)
 - [With reset timestamps, a lost second file gets no gap](bugs/uploads/lost-second-file-gets-no-gap.md)
 - [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
 - [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
 - [A file that had been passed over was listed out of order](bugs/uploads/passed-file-comes-round-again.md)
 - [A punctual upload was told that it had not come in its turn](bugs/uploads/punctual-file-is-blamed.md)
+- [Uploads that were refused for funds became gaps long afterwards](bugs/uploads/refused-files-become-late-gaps.md)
 - [A refused uploader closed the first one's playlist](bugs/uploads/refused-uploader-ends-broadcast.md)
+- [When a file's owner failed in mid-file, the rest was neither listed nor a gap](bugs/uploads/rest-of-a-file-vanishes.md)
 - [A film that was replaced early is taken for retries when it is sent again](bugs/uploads/restarted-film-taken-for-retries.md) *(replaced)*
 - [An upload that waited for the one before it was listed after its 6 s](bugs/uploads/retried-upload-is-new.md) *(replaced in part)*
 - [A retry got 200, with none of its renditions](bugs/uploads/retry-gets-no-renditions.md)
+- [Files of 1.2 s that were named by a clock got a gap every 6 s](bugs/uploads/short-clock-named-files-get-false-gaps.md)
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A channel's only uploader was refused as its own rival](bugs/uploads/sole-uploader-is-its-own-rival.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
@@ -778,6 +826,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Uploads vanished, or had late gaps, after the ledger was back](bugs/uploads/uploads-after-an-outage.md)
 - [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md) *(replaced)*
 - [Whose an upload is](bugs/uploads/whose-upload.md) *(replaced)*
+- [A file that was passed to a gateway just after its pause became a gap at once](bugs/uploads/woken-gateway-backdates-a-passed-file.md)
 - [A file that is passed to a gateway which has just woken is a gap too early](bugs/uploads/woken-gateway-makes-an-early-gap.md)
 - [An uploader whose numbers wrap loses files](bugs/uploads/wrapped-numbers-lose-files.md) *(replaced)*
 - [An uploader whose numbers wrap is replaced by itself](bugs/uploads/wrapped-numbers-restart.md) *(replaced)*
@@ -794,6 +843,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
 - [Behind the shipped cache, a frozen gateway stalled viewers for 7 s](bugs/viewers/frozen-gateway-behind-the-cache.md)
+- [A gateway that slept through a deletion serves the channel in the next outage](bugs/viewers/gateway-that-slept-through-a-deletion.md)
 - [Go live falls a segment short](bugs/viewers/go-live-falls-a-segment-short.md)
 - [The last living gateway refuses public video in an outage](bugs/viewers/last-gateway-refuses-in-an-outage.md)
 - [A segment's last part was declared too short](bugs/viewers/last-part-declared-short.md)
@@ -828,6 +878,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [A playback token's claims were misread](bugs/viewers/token-claims-are-misread.md)
 - [A gateway needed the ledger for a segment that it had not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
+- [`verify` failed an honest channel after an upload's failover](bugs/viewers/verify-fails-after-an-uploads-failover.md)
 - [Over HTTPS, `verify` failed a sound channel when its gateway paused](bugs/viewers/verify-https-pause.md)
 - [`verify` passed forged live playlists](bugs/viewers/verify-passed-forged-live-playlists.md)
 - [`tombola verify` passed a channel that played forged media](bugs/viewers/verify-passes-unsigned-media.md)
