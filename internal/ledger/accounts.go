@@ -67,7 +67,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
 	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
-	if created.GetAccessVersion() > 0 && err == nil {
+	if err == nil && money.ConcernsPlaylist(created) {
 		err = s.bars.await(ctx, r.Name)
 	}
 	if err != nil {
@@ -79,7 +79,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	r.End = r.End || len(r.StreamKeyHash) > 0 // So the playlist group closes the old key's playlist, whatever becomes of its gateway.
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
-	if err == nil && (r.Suspended != nil || r.End || r.Delete || c.AccessVersion > 0) {
+	if err == nil && (r.Suspended != nil || r.End || r.Delete || money.ConcernsPlaylist(c)) {
 		err = s.bars.await(ctx, r.Name)
 	}
 	if err == nil && changesWhatIsAllowed(r) {

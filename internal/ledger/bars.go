@@ -14,7 +14,7 @@ import (
 
 const barPoll = 20 * time.Millisecond
 
-// bars carries each end, suspension and change of access from the money group to the channel's playlist group, which enforces it.
+// bars carries each end, suspension and change of access or of recording from the money group to the channel's playlist group, which enforces it.
 // Every node does so from its own copy of both, so neither a crash nor an election between the two commits loses one.
 type bars struct {
 	// bar is playlink.Server.Bar.
@@ -48,7 +48,7 @@ func (b *bars) setAccess(c *pb.Channel, version uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	order := b.pending[c.Name]
-	order.Access = playlist.AccessOf(c, version)
+	order.Access, order.Recording = playlist.AccessOf(c, version), playlist.RecordingOrderOf(c.Settings.GetRecording())
 	b.pending[c.Name] = order
 }
 

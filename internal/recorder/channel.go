@@ -28,6 +28,8 @@ type view struct {
 	seenFrom proof.Position
 	// recordedSince is when recording was turned on, if it is, and turnedOff when it last was turned off.
 	recordedSince, turnedOff playlist.Time
+	// stretches say the same exactly, as far back as they reach.
+	stretches []playlist.Stretch
 	// othersHeld is the first segment that another recorder may yet store, or nil.
 	othersHeld *recording.Cursor
 }
@@ -100,7 +102,8 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 			c.failures = 0 // It has no more turns at the store, by which to see that it works again.
 		}
 	}
-	for _, seg := range segmentsOf(feed, &change, c.next) {
+	fed := channelFeed{feed, &change, playlist.Stretches(change.RecordingLog), c.next}
+	for _, seg := range fed.segments() {
 		c.lastListed = max(c.lastListed, seg.at)
 		if !seg.cursor().Before(c.next) && c.insert(seg) {
 			added = append(added, seg)
@@ -112,7 +115,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 			c.seenFrom = from
 		}
 		c.next.Position = max(c.next.Position, endOf(&change))
-		c.recordedSince, c.turnedOff = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil)
+		c.recordedSince, c.turnedOff, c.stretches = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil), fed.stretches
 	}
 	return added, nil
 }

@@ -47,6 +47,7 @@ func (w *world) recordOnly(name string, renditions ...string) {
 		c := w.channel(name)
 		c.settings = proto.CloneOf(c.settings)
 		c.settings.Renditions = &v1.RecordedRenditions{Names: renditions}
+		w.logSettings(c)
 	})
 }
 

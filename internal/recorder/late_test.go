@@ -11,7 +11,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (w *world) unfetched() time.Duration { return recording.Unfetched(w.rosters[0].Recorders()) }
@@ -79,18 +78,12 @@ func TestABroadcastGetsItsGapsThoughNoRecorderRunsForHours(t *testing.T) {
 }
 
 func TestAMissedBroadcastGetsItsGapsThoughTheLedgerRestartsHoursLater(t *testing.T) {
-	if knownbug.Fails(t, "the loss has no gap") {
-		return
-	}
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		require.Equal(t, 10, w.missBroadcasts(1, func() { w.stopLedger(); w.startLedger() }), "the loss has no gap")
 	})
 }
 
 func TestEveryMissedBroadcastBeforeAChannelsFirstRecordingGetsItsGaps(t *testing.T) {
-	if knownbug.Fails(t, "the loss has no gap") {
-		return
-	}
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		require.Equal(t, 20, w.missBroadcasts(2, func() {}), "the loss has no gap")
 	})

@@ -65,7 +65,7 @@ func planPack(head *recording.Head, queue []*segment, v *view, maxSegments int) 
 	case len(queue) == 0, v.othersMayFill(nextOf(head), queue[0].cursor()):
 		return p
 	default:
-		p.begin(head, queue[0])
+		p.begin(head, queue[0], v)
 	}
 	if len(queue) == 0 && v.graceIsOver(head) {
 		p.end(v.next, v.recordedSince, v)
@@ -87,7 +87,8 @@ func planAfter(head *recording.Head) *plan {
 // take adds a segment, or else ends the recording before it.
 func (p *plan) take(seg *segment, v *view) (added bool) {
 	if !p.goesOnWith(seg) {
-		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: seg.firstExpected}, seg.recordedSince, v)
+		stretch, _ := v.stretchAt(seg.cursor())
+		p.end(recording.Cursor{RestoreEpoch: seg.epoch, Position: max(seg.firstExpected, stretch.From)}, seg.recordedSince, v)
 		return false
 	}
 	p.add(seg)
@@ -115,14 +116,25 @@ func (v *view) graceIsOver(head *recording.Head) bool {
 	return v.clock > last.Add(grace) && !v.othersMayFill(head.Next, v.next)
 }
 
+func (v *view) stretchAt(c recording.Cursor) (_ playlist.Stretch, found bool) {
+	if c.RestoreEpoch != v.next.RestoreEpoch {
+		return playlist.Stretch{}, false
+	}
+	return playlist.StretchAt(v.stretches, c.Position)
+}
+
 // begin starts a recording for a segment, after the channel's last one.
-func (p *plan) begin(last *recording.Head, first *segment) {
+func (p *plan) begin(last *recording.Head, first *segment, v *view) {
 	p.begins, p.private, p.lastListed = true, first.entry.Private, first.at
 	p.next = recording.Cursor{RestoreEpoch: first.epoch, Position: first.firstExpected}
+	stretch, exact := v.stretchAt(first.cursor())
+	if exact {
+		p.next.Position = stretch.From
+	}
 	if last == nil || last.Next.RestoreEpoch != first.epoch {
 		return
 	}
-	if stayedOn := first.recordedSince <= last.LastListed; stayedOn || p.next.Before(last.Next) {
+	if stayedOn := !exact && first.recordedSince <= last.LastListed; stayedOn || p.next.Before(last.Next) {
 		p.next = last.Next
 	}
 }
@@ -185,7 +197,10 @@ func (p *plan) goesOnWith(seg *segment) bool {
 
 // end makes the pack its recording's last. The positions up to a cursor were its too, but for those that were listed while recording was off.
 func (p *plan) end(until recording.Cursor, recordedSince playlist.Time, v *view) {
-	if until.RestoreEpoch == p.next.RestoreEpoch && recordedSince > p.lastListed {
+	last := recording.Cursor{RestoreEpoch: p.next.RestoreEpoch, Position: p.next.Position - 1}
+	if stretch, exact := v.stretchAt(last); exact {
+		until.Position = min(until.Position, stretch.Until)
+	} else if until.RestoreEpoch == p.next.RestoreEpoch && recordedSince > p.lastListed {
 		stillOnMs := v.turnedOff - min(v.turnedOff, p.lastListed)
 		until.Position = min(until.Position, v.seenFrom, p.next.Position+proof.Position(stillOnMs/nominalMs))
 	}

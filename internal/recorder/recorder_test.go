@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -324,7 +323,7 @@ func TestWhatWasListedJustBeforeRecordingWasTurnedOffIsRecordedOrAGap(t *testing
 
 func TestOnlyTheChosenRenditionsAreFetched(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
-		w.with(func() { w.channel("a").settings.Renditions = &v1.RecordedRenditions{Names: []string{"360p"}} })
+		w.recordOnly("a", "360p")
 		w.broadcast("a", 10*time.Second)
 		time.Sleep(75 * time.Second)
 		w.nodes[0].shutDown()

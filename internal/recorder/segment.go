@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	playlistv1 "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
 	"github.com/tombola-live/tombola/proof"
@@ -87,44 +85,4 @@ func (seg *segment) tracks() recording.Tracks {
 		return 0
 	}
 	return recording.TracksOf(seg.entry.Renditions, seg.ladder)
-}
-
-// segmentsOf returns the entries of a change that are to be recorded. next is the position that the feed had been asked for.
-func segmentsOf(feed *v1.ChannelFeed, change *playlistv1.Change, next recording.Cursor) (segments []*segment) {
-	entries, where := change.Entries, atGateways
-	if allForgotten := len(entries) == 0 && change.From > max(uint64(next.Position), feed.BroadcastStart); allForgotten {
-		// The broadcast's last position stands in for them, so that they become gaps unless they are stored.
-		entries, where = []*playlistv1.Entry{{Position: change.From - 1, DurationMs: nominalMs, Until: feed.Heard + feed.Lifetime}}, nowhere
-	}
-	// Gateways keep a segment for twice its lifetime, and a little more. About half of that is left for fetching it.
-	patience := min(overdueAfter, time.Duration(feed.Lifetime+nominalMs)*time.Millisecond)
-	for i, m := range entries {
-		l, recorded := listedOf(feed, change, next.RestoreEpoch, m)
-		if !recorded {
-			continue
-		}
-		if feedSkipped := i == 0 && l.entry.Position > next.Position; feedSkipped && !l.mayPredateRestore {
-			sinceBroadcastStart, sinceTurnedOn := m.Position-min(m.Position, feed.BroadcastStart), uint64(l.at-l.recordedSince)/nominalMs
-			l.firstExpected -= proof.Position(min(sinceBroadcastStart, sinceTurnedOn))
-		}
-		since := time.Now().Add(-time.Duration(feed.Clock-uint64(l.at)) * time.Millisecond)
-		segments = append(segments, &segment{listed: l, since: since, overdue: since.Add(patience), place: where, fetchNow: func() {}, release: func() {}})
-	}
-	return segments
-}
-
-// listedOf reads an entry of a change, and reports whether recording was on when it was listed.
-func listedOf(feed *v1.ChannelFeed, change *playlistv1.Change, epoch uint64, m *playlistv1.Entry) (l listed, recorded bool) {
-	at, recordedSince := min(m.Until-min(m.Until, feed.Lifetime), feed.Clock), feed.RecordedSince
-	if feed.EarlierSince <= at && at < feed.EarlierUntil {
-		recordedSince = feed.EarlierSince
-	}
-	l = listed{
-		channel: recording.ChannelFromProto(feed.Channel), epoch: epoch, entry: playlist.EntryOf(m), ladder: playlist.LadderOf(change.Ladder),
-		at: playlist.Time(at), recordedSince: playlist.Time(recordedSince), firstExpected: proof.Position(m.Position),
-		// After a restore, broadcasts are numbered from its epoch on.
-		mayPredateRestore: epoch != 0 && (change.Broadcast < epoch || m.Position < feed.BroadcastStart),
-	}
-	l.entry.Renditions, l.ladder = recording.Kept(l.entry.Listing, l.ladder, feed.Renditions)
-	return l, at >= recordedSince
 }

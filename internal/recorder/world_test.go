@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sort"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +27,6 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recorder"
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -51,6 +51,8 @@ type world struct {
 	rosters      [3]*roster.Roster
 	leader       int
 	gatewaysDown bool
+	// noRecordingLog is as before version 7.
+	noRecordingLog bool
 	// keptSince, if set, is the listing time from which playlists and gateways keep segments for recorders. Otherwise they have no room to.
 	keptSince     playlist.Time
 	fetches       int
@@ -72,6 +74,7 @@ var ladder = []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height:
 
 type channel struct {
 	settings *v1.RecordingSettings
+	log      *playlistv1.RecordingLog
 	private  bool
 	// ladder and codecs are the broadcast's. late names a rung that is left out of its listings.
 	ladder       []proof.Profile
@@ -156,6 +159,7 @@ func (w *world) restore(back time.Duration) {
 				c.playlist = c.playlist[:len(c.playlist)-1]
 			}
 			clear(c.blobs)
+			c.log = nil
 		}
 	})
 }
@@ -167,6 +171,7 @@ func (w *world) channel(name string) *channel {
 			settings: &v1.RecordingSettings{Automatic: new(true)}, blobs: map[proof.Hash][]byte{},
 			ladder: ladder, nextLadder: ladder, codecs: withSound, nextCodecs: withSound,
 		}
+		w.logSettings(w.channels[name])
 	}
 	return w.channels[name]
 }
@@ -180,7 +185,13 @@ func (w *world) setRecording(name string, on bool) {
 			s.EarlierSinceUnixMs, s.EarlierUntilUnixMs = s.SinceUnixMs, w.Date()
 		}
 		w.channel(name).settings = s
+		w.logSettings(w.channel(name))
 	})
+}
+
+func (w *world) logSettings(c *channel) {
+	order := playlist.RecordingOrder{On: c.settings.GetAutomatic(), Renditions: strings.Join(c.settings.Renditions.GetNames(), " ")}
+	c.log = order.AddTo(c.log, proof.Position(len(c.playlist)), w.clock())
 }
 
 // broadcast lists a segment every two seconds for that long, while the ledger is up. Every seventeenth is a gap.
@@ -285,8 +296,14 @@ func (w *world) Feed(name string, next proof.Position) playlist.Feed {
 	}
 	change.Oldest, change.Withdrawals = uint64(len(c.playlist)-len(w.kept(c))), append(change.Withdrawals, c.lateWithdrawals...)
 	change.From = uint64(len(c.playlist) - len(change.Entries))
+	if !w.noRecordingLog {
+		change.RecordingLog = c.log
+	}
 	encoded, _ := proto.Marshal(change)
-	return playlist.Feed{Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart, Heard: c.heard(), HasWithdrawals: len(change.Withdrawals) > 0}
+	return playlist.Feed{
+		Now: w.clock(), Change: encoded, Lifetime: window, BroadcastStart: c.broadcastStart, Heard: c.heard(), HasWithdrawals: len(change.Withdrawals) > 0,
+		Recorded: change.RecordingLog != nil && len(c.history) > 0,
+	}
 }
 
 func (w *world) Date() int64 { return time.Now().UnixMilli() }
@@ -296,8 +313,6 @@ func (w *world) RecorderFeed() (*v1.Feed, error) {
 	defer w.mu.Unlock()
 	return &v1.Feed{RestoreEpoch: w.epoch, EarlierEpochs: w.earlierEpochs}, nil
 }
-
-func (w *world) ActiveVersion() uint32 { return version.Newest }
 
 func (w *world) RecordedChannel(name string) *v1.Channel {
 	w.mu.Lock()

@@ -16,7 +16,7 @@ type Hooks struct {
 	Order func(channel string, ends uint32, suspended bool)
 	// Ending comes just before an Order that raises that count now, and not in a released build's log or a snapshot.
 	Ending func(channel string)
-	// Access is given the feed's version at the last change to who may watch a channel, unless it has always been public.
+	// Access is given each channel that ConcernsPlaylist, and the feed's version at the last change to who may watch it, or 0.
 	Access func(channel *pb.Channel, version uint64)
 }
 
@@ -28,9 +28,14 @@ func (s *state) order(c *pb.Channel) {
 	if ends := c.Ends + a.Ends; ends > 0 && s.hooks.Order != nil {
 		s.hooks.Order(c.Name, ends, c.Suspended || a.Suspended)
 	}
-	if version := s.accessVersion(c); version > 0 && s.hooks.Access != nil {
-		s.hooks.Access(c, version)
+	if ConcernsPlaylist(c) && s.hooks.Access != nil {
+		s.hooks.Access(c, s.accessVersion(c))
 	}
+}
+
+// ConcernsPlaylist reports whether a channel's playlist group must know who may watch it, or what is recorded.
+func ConcernsPlaylist(c *pb.Channel) bool {
+	return c.AccessVersion > 0 || c.Settings.GetRecording().GetChangedUnixMs() > 0
 }
 
 func (s *state) orderChannels(a *account) {

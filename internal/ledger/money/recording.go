@@ -59,7 +59,7 @@ func clearRecordedRenditions(current, asked *pb.ChannelSettings) {
 	}
 }
 
-// dateRecording notes when recording was turned on or off, so that a recorder knows which segments it should have.
+// dateRecording notes when recording was turned on or off, or its renditions changed.
 func (s *state) dateRecording(old, changed *pb.Channel) {
 	recording := changed.Settings.GetRecording()
 	if recording == nil {
@@ -67,11 +67,17 @@ func (s *state) dateRecording(old, changed *pb.Channel) {
 	}
 	was := old.GetSettings().GetRecording()
 	recording.SinceUnixMs, recording.EarlierSinceUnixMs, recording.EarlierUntilUnixMs = was.GetSinceUnixMs(), was.GetEarlierSinceUnixMs(), was.GetEarlierUntilUnixMs()
+	recording.ChangedUnixMs = was.GetChangedUnixMs()
 	switch {
 	case recording.GetAutomatic() && !was.GetAutomatic():
 		recording.SinceUnixMs = s.now
 	case !recording.GetAutomatic() && was.GetAutomatic():
 		recording.EarlierSinceUnixMs, recording.EarlierUntilUnixMs = recording.SinceUnixMs, s.now
+	case !recording.GetAutomatic() || slices.Equal(recording.Renditions.GetNames(), was.GetRenditions().GetNames()):
+		return
+	}
+	if s.since(version7) {
+		recording.ChangedUnixMs = max(s.now, was.GetChangedUnixMs()+1)
 	}
 }
 

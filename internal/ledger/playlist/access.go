@@ -39,6 +39,9 @@ func (ch *channel) setAccess(access Access) {
 	access.FirstOwn = last.FirstOwn
 	if last.IsOfNamesake(access.CreationID, access.Recreated) {
 		access.FirstOwn = ch.next()
+		if log := ch.bar.recordingLog; log != nil {
+			ch.bar.recordingLog = &pb.RecordingLog{ChangedUnixMs: log.ChangedUnixMs}
+		}
 	}
 	ch.bar.Access = access
 }

@@ -11,6 +11,9 @@ type Bar struct {
 	Fresh bool
 	// Access has an order of its own, by its version.
 	Access Access
+	// So has Recording, which only a command has. A channel keeps the log, and never changes one in place.
+	Recording    RecordingOrder
+	recordingLog *pb.RecordingLog
 }
 
 func (b Bar) follows(other Bar) bool {
@@ -23,7 +26,7 @@ func (m *Machine) Barred(channel string, bar Bar) bool {
 	if ch := m.channels[channel]; ch != nil {
 		has = ch.bar
 	}
-	return !bar.follows(has) && bar.Access.Version <= has.Access.Version
+	return !bar.follows(has) && bar.Access.Version <= has.Access.Version && !m.isNewOrder(has.recordingLog, bar.Recording)
 }
 
 func (m *Machine) bar(ch *channel, bar Bar) Result {
@@ -36,6 +39,7 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if bar.Access.Version > ch.bar.Access.Version && m.version >= version6 {
 		ch.setAccess(bar.Access)
 	}
+	m.orderRecording(ch, bar.Recording)
 	m.order(ch, bar)
 	return Result{}
 }

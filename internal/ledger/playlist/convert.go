@@ -102,11 +102,11 @@ func readingOf(m *pb.Reading) Reading { return Reading{m.GetClock(), m.GetMs()} 
 
 // Proto returns the bar's message.
 func (b Bar) Proto() *pb.Bar {
-	return &pb.Bar{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.proto()}
+	return &pb.Bar{Ends: b.Ends, Suspended: b.Suspended, Fresh: b.Fresh, Access: b.Access.proto(), Recording: b.Recording.proto(), RecordingLog: b.recordingLog}
 }
 
 func barOf(m *pb.Bar) Bar {
-	return Bar{m.GetEnds(), m.GetSuspended(), m.GetFresh(), accessOf(m.GetAccess())}
+	return Bar{m.GetEnds(), m.GetSuspended(), m.GetFresh(), accessOf(m.GetAccess()), recordingOrderOf(m.GetRecording()), m.GetRecordingLog()}
 }
 
 // Proto returns the report's message.

@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
@@ -45,6 +46,8 @@ type Feed struct {
 	HasWithdrawals bool
 	// Access says which channel of the name this is about. Nothing of an earlier one is fed.
 	Access Access
+	// Recorded says that some position is known to have been listed while recording was on.
+	Recorded bool
 }
 
 // Feed is for a follower that has every position before next.
@@ -57,8 +60,8 @@ func (m *Machine) Feed(channel string, next proof.Position) Feed {
 	shown.withdrawals = nil
 	next = max(next, access.FirstOwn)
 	change := shown.withForgottenFrom(next, shown.encode(Cursor{Position: next}, nil))
-	if len(ch.wrongOutputs) > 0 {
-		change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto)})
-	}
-	return Feed{m.now, change, ch.lifetime, max(ch.broadcast.Next, access.FirstOwn), ch.heard, len(ch.wrongOutputs) > 0, access}
+	log := ch.bar.recordingLog
+	change = appendMessage(change, &pb.Change{Withdrawals: convert(ch.wrongOutputs, WrongOutput.Proto), RecordingLog: log})
+	recorded := slices.ContainsFunc(log.GetSteps(), func(s *pb.RecordingLog_Step) bool { return s.On && s.From < uint64(shown.next()) })
+	return Feed{m.now, change, ch.lifetime, max(ch.broadcast.Next, access.FirstOwn), ch.heard, len(ch.wrongOutputs) > 0, access, recorded}
 }

@@ -24,7 +24,6 @@ type Playlists interface {
 type Money interface {
 	RecorderFeed() (*pb.Feed, error)
 	RecordedChannel(name string) *pb.Channel
-	ActiveVersion() uint32
 }
 
 // Feed answers a recorder whose progress has just been heard.
@@ -34,7 +33,6 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		return nil, err
 	}
 	active, date := playlists.Active(), playlists.Date()
-	lagAtStart := lagAtStartMs(money)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	caller := r.members[recorder]
@@ -71,7 +69,7 @@ func (r *Roster) Feed(recorder string, money Money, playlists Playlists) (*pb.Fe
 		// The two groups hear of a name's next channel at different times.
 		isCurrent := channelOf(record) == channel && !listed.Access.IsOfNamesake(channel.CreationID, record.GetRecreated())
 		if isCurrent && one.Duty != pb.ChannelFeed_DUTY_NONE {
-			addListings(one, listed, record.Settings.GetRecording(), date, lagAtStart)
+			addListings(one, listed, record.Settings.GetRecording(), date)
 		}
 		one.OthersStored, one.OthersHeld = r.othersProgress(caller, channel)
 		feed.Channels = append(feed.Channels, one)
@@ -113,24 +111,17 @@ func mayHaveRecordedWrongVideo(record *pb.Channel, playlists Playlists) bool {
 }
 
 // clockLagMs allows for a replica's clock being behind the date, so that the last listing before recording was turned off counts.
+// Recorders go by dates only for positions that the playlist's recording log does not reach.
 const clockLagMs = 750
 
-// lagAtStartMs does the same for the first listing after it was turned on, whose time is known only by a gateway's clock.
-func lagAtStartMs(money Money) int64 {
-	if onlyTimeTellsNamesakesApart := money.ActiveVersion() < 7; onlyTimeTellsNamesakesApart {
-		return 0
-	}
-	return clockLagMs
-}
-
-func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.RecordingSettings, date, lagAtStart int64) {
+func addListings(feed *pb.ChannelFeed, listed playlist.Feed, setting *pb.RecordingSettings, date int64) {
 	feed.Change, feed.Lifetime, feed.BroadcastStart = listed.Change, uint64(listed.Lifetime), uint64(listed.BroadcastStart)
 	onClock := func(unixMs int64) uint64 { return feed.Clock - min(uint64(max(date-unixMs, 0)), feed.Clock) }
 	if feed.RecordedSince = math.MaxUint64; setting.GetAutomatic() {
-		feed.RecordedSince = onClock(setting.SinceUnixMs - lagAtStart)
+		feed.RecordedSince = onClock(setting.SinceUnixMs)
 	}
 	if setting.EarlierUntilUnixMs != 0 {
-		feed.EarlierSince, feed.EarlierUntil = onClock(setting.EarlierSinceUnixMs-lagAtStart), onClock(setting.EarlierUntilUnixMs)+clockLagMs
+		feed.EarlierSince, feed.EarlierUntil = onClock(setting.EarlierSinceUnixMs), onClock(setting.EarlierUntilUnixMs)+clockLagMs
 	}
 	feed.Heard, feed.Renditions = uint64(listed.Heard), setting.GetRenditions().GetNames()
 }

@@ -60,7 +60,7 @@ type member struct {
 
 // New returns a roster that knows of no recorder.
 func New() *Roster {
-	return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak)}
+	return &Roster{members: map[string]*member{}, pairs: map[string][2]string{}, lastCall: time.Now().Add(-assumedBreak), unwatched: unwatched{sinceEver: true}}
 }
 
 // Hear takes a recorder's call. It fails if the node cannot give that recorder a feed. store is the money group's record, or nil.

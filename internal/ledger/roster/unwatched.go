@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// A node that has just started assumes that no recorder ran for assumedBreak before.
+	// A node that has just started assumes that no recorder ran for assumedBreak before, or ever for a channel that has a recording log.
 	assumedBreak = time.Hour
 	// However many channels a break had, feeds name only so many at a time, for so long.
 	batchChannels, batchTime = 2000, 30 * time.Second
@@ -18,6 +19,8 @@ const (
 type unwatched struct {
 	// since is zero once they have been told of all.
 	since, until time.Time
+	// sinceEver says that it began before the node did.
+	sinceEver bool
 	// channels was filled at listed, by the first feed after the break.
 	channels []recording.Channel
 	listed   time.Time
@@ -27,7 +30,7 @@ func (u *unwatched) addBreak(began time.Time) {
 	if !u.since.IsZero() && began.Sub(u.until) <= assumedBreak {
 		began = u.since
 	}
-	*u = unwatched{since: began, until: time.Now()}
+	*u = unwatched{since: began, until: time.Now(), sinceEver: u.sinceEver}
 }
 
 // due returns the channels that feeds should name now.
@@ -54,5 +57,21 @@ func (u *unwatched) list(money Money, playlists Playlists) {
 			u.channels = append(u.channels, channelOf(record))
 		}
 	}
-	u.listed = time.Now()
+	if u.listed = time.Now(); u.sinceEver {
+		u.listOlder(money, playlists)
+	}
+}
+
+// listOlder adds every other channel that has ever listed something to record. Recorders then find in the store whether they have.
+func (u *unwatched) listOlder(money Money, playlists Playlists) {
+	recent := map[string]bool{}
+	for _, channel := range u.channels {
+		recent[channel.Name] = true
+	}
+	for _, name := range playlists.Heard(math.MaxInt64) {
+		record := money.RecordedChannel(name)
+		if !recent[name] && record.GetSettings().GetRecording() != nil && playlists.Feed(name, math.MaxUint64).Recorded {
+			u.channels = append(u.channels, channelOf(record))
+		}
+	}
 }
