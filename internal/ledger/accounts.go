@@ -97,7 +97,7 @@ func changesWhatIsAllowed(r *pb.UpdateChannelRequest) bool {
 		return true
 	}
 	s := r.Settings
-	return s != nil && (s.GetPrivate() || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
+	return s != nil && (s.Private != nil || s.CheckPercent != nil || s.LowLatency != nil || s.MaxPixels != nil || s.MaxFrameRate != nil || s.MaxKbps != nil)
 }
 
 // awaitDeletion returns once no gateway serves a channel, if it is a deleted one. A caller whose deletion got no answer, and who then

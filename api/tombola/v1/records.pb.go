@@ -885,9 +885,11 @@ type Channel struct {
 	// The version of a Sync at its last change, or 0 if its name has never been private, nor deleted or used again since version 7.
 	AccessVersion uint64 `protobuf:"varint,50,opt,name=access_version,json=accessVersion,proto3" json:"access_version,omitempty"`
 	// Since version 7. It took the name of a deleted channel.
-	Recreated     bool `protobuf:"varint,51,opt,name=recreated,proto3" json:"recreated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Recreated bool `protobuf:"varint,51,opt,name=recreated,proto3" json:"recreated,omitempty"`
+	// Since version 7. The date of the last restore after whose release a channel of this name was deleted.
+	DeletedAfterRestore uint64 `protobuf:"varint,52,opt,name=deleted_after_restore,json=deletedAfterRestore,proto3" json:"deleted_after_restore,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1030,6 +1032,13 @@ func (x *Channel) GetRecreated() bool {
 		return x.Recreated
 	}
 	return false
+}
+
+func (x *Channel) GetDeletedAfterRestore() uint64 {
+	if x != nil {
+		return x.DeletedAfterRestore
+	}
+	return 0
 }
 
 // Limits are what the admin last set of a channel. They outlast its deletion.
@@ -2563,7 +2572,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xab\x04\n" +
+	"\x0f_max_frame_rate\"\xdf\x04\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -2585,7 +2594,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\vcreation_id\x18( \x01(\x06R\n" +
 	"creationId\x12%\n" +
 	"\x0eaccess_version\x182 \x01(\x04R\raccessVersion\x12\x1c\n" +
-	"\trecreated\x183 \x01(\bR\trecreated\"\xa5\x01\n" +
+	"\trecreated\x183 \x01(\bR\trecreated\x122\n" +
+	"\x15deleted_after_restore\x184 \x01(\x04R\x13deletedAfterRestore\"\xa5\x01\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +

@@ -11,7 +11,6 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (s *saga) change(by *moneyv1.Caller, r *pb.UpdateChannelRequest) {
@@ -295,9 +294,6 @@ func TestARetiredWorkerStaysRetiredPastAHole(t *testing.T) {
 }
 
 func TestTheRecordingsOfAChannelWhoseCreationIsLostCanBePlayedOrErased(t *testing.T) {
-	if knownbug.Fails(t, "the recordings are nobody's") {
-		return
-	}
 	inSaga(t, func(s *saga) {
 		before := s.hole(func() { s.createChannel("news", "first") })
 		lost := s.channel("news")
@@ -305,7 +301,26 @@ func TestTheRecordingsOfAChannelWhoseCreationIsLostCanBePlayedOrErased(t *testin
 		s.restore(before)
 		s.release()
 		s.createChannel("news", "entered again")
+		require.Zero(t, s.retention(lost).State, "a fuller archive may yet bring it back")
 		s.deleteNews()
 		require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, s.retention(lost).State, "the recordings are nobody's")
+		s.createChannel("news", "before the sweep")
+		require.Equal(t, pb.GetRetentionResponse_STATE_DELETED, s.retention(lost).State)
+	})
+}
+
+func TestAnEarlierDeletionDoesNotEraseAChannelWhoseCreationIsLost(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		s.restore(s.hole(func() { s.advance(1) }))
+		s.release()
+		s.createChannel("news", "first")
+		s.deleteNews()
+		before := s.hole(func() { s.createChannel("news", "second") })
+		lost := s.channel("news")
+		s.advance(1)
+		s.restore(before)
+		s.release()
+		require.NotZero(t, s.channel("news").DeletedAfterRestore)
+		require.Zero(t, s.retention(lost).State)
 	})
 }

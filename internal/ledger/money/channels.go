@@ -159,6 +159,7 @@ func (s *state) replaceChannel(old, changed *pb.Channel) {
 	if changed.KeptUntil = 0; changed.Deleted && s.since(version5) {
 		changed.KeptUntil = s.round + roundsIn(s.rules, keptFor)
 	}
+	s.noteDeletion(old, changed)
 	s.channels[old.Name], a.channels[slices.Index(a.channels, old)] = changed, changed
 	if old.Deleted {
 		a.deleted = slices.DeleteFunc(a.deleted, func(c *pb.Channel) bool { return c == old })

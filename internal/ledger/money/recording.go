@@ -98,10 +98,23 @@ func (m *Machine) Retention(r *pb.GetRetentionRequest) *pb.GetRetentionResponse 
 		if retention.State = pb.GetRetentionResponse_STATE_CURRENT; !m.lineage.WithdrawalsHeld {
 			retention.Days = c.Settings.GetRecording().GetRetentionDays()
 		}
-	case m.hasHadCreation(c, r.CreationId) && !m.lineage.WithdrawalsHeld:
+	case (m.hasHadCreation(c, r.CreationId) || m.wasDeletedSinceRestore(c)) && !m.lineage.WithdrawalsHeld:
 		retention.State = pb.GetRetentionResponse_STATE_DELETED
 	}
 	return retention
+}
+
+// noteDeletion leaves out one before the release, which may only have been carried over.
+func (s *state) noteDeletion(old, changed *pb.Channel) {
+	changed.DeletedAfterRestore = old.DeletedAfterRestore
+	if changed.Deleted && !old.Deleted && s.since(version7) && !s.lineage.WithdrawalsHeld {
+		changed.DeletedAfterRestore = restoreEpochOf(s.lineage.Present)
+	}
+}
+
+// wasDeletedSinceRestore reports whether a name's deletion came after every creation that a restore can have lost.
+func (s *state) wasDeletedSinceRestore(c *pb.Channel) bool {
+	return c.DeletedAfterRestore != 0 && c.DeletedAfterRestore == restoreEpochOf(s.lineage.Present)
 }
 
 // hasHadCreation reports whether a channel of this name ever had that id. One from before version 6 had 0.

@@ -4,9 +4,8 @@ A test that turned recording on, and uploaded two segments at once, now and then
 
 **Cause.** An entry's time is worked out from its end, which a gateway sets by its own reading of the group's clock. That lags, so the entry could seem older than the setting.
 
-**Fix.** Turning recording on allows for 750 ms of lag, as turning it off did. Before version 7 it does not, since only that time keeps a deleted channel's video from its namesake's recording.
-The exact cure is for the playlist group to keep the position at which recording was turned on. That was not built: it makes each creation of a recorded channel wait for that group.
+**Fix.** At first, turning recording on allowed for 750 ms of lag, which [recorded too much](recorded-while-off.md). Now [the playlist group keeps the position](../../decisions/recording/recording-log.md).
 
 **Test.** `TestASegmentThatIsListedJustAfterRecordingIsTurnedOnIsRecorded`.
 
-**Cost.** A recording may begin with a segment that was listed up to a second before the call.
+**Cost.** Each creation of a recorded channel waits for that group.

@@ -1,6 +1,6 @@
 # A loss got no gap if no recorder ran for over an hour
 
-A reading of the code found it. It is mended in part.
+A reading of the code found it.
 
 **Cause.** After a time with no recorder, a node named the channels of the last hour only, to bound that feed.
 
@@ -10,11 +10,13 @@ A reading of the code found it. It is mended in part.
 
 **Cost.** The gaps of 100,000 channels take 25 minutes to appear.
 
-## What is left
+## Two more cases
 
-Each has a test that is marked as failing.
+- A ledger node that restarted during the break looked back only one hour. Further back, dates could not say what was to be recorded.
+- Before a channel's first recording, only the newest broadcast's start was known.
 
-- A ledger node that restarts during the break looks back one hour from its start. Looking back without limit was considered. But the date at which recording was turned on is mapped onto a clock that stands still in outages, so over months, broadcasts that were never to be recorded would be announced as lost.
-- Before a channel's first recording, only the newest broadcast's start is known.
+[The recording log](../../decisions/recording/recording-log.md) gives both. A node that starts names every channel that has ever listed something to record, and a recording begins where its stretch does.
 
-Both need the playlist group to keep the position at which recording was turned on.
+**Tests.** `TestAMissedBroadcastGetsItsGapsThoughTheLedgerRestartsHoursLater`, `TestEveryMissedBroadcastBeforeAChannelsFirstRecordingGetsItsGaps`.
+
+**Cost.** After a restart of the node that feeds them, recorders read the newest head of every such channel, about 70 a second.
