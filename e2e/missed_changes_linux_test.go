@@ -13,6 +13,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
@@ -132,4 +133,30 @@ func TestARecordingIsServedOnceItsResumptionHasReturned(t *testing.T) {
 		api.call(200, "POST /v1/"+subject+"/club/resume")
 		require.Regexp(t, "^200", way.get("/vod/"+recorded.ID+"/index.m3u8"), subject)
 	}
+}
+
+func TestAChannelThatTurnedPublicJustBeforeAnOutageIsNotCalledPrivate(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
+	status, api := n.listedSegment("news"), n.serveAPI()
+	api.call(200, `PATCH /v1/channels/news {"playback_policy": "signed"}`)
+	api.call(200, `PATCH /v1/channels/news {"playback_policy": "public"}`)
+	n.Ledgers[0].Pause()
+	defer n.Ledgers[0].Resume()
+	require.NotEqual(t, "403", status())
+}
+
+func TestAGatewayThatSleptThroughNoChangeServesInTheOutageThatFollows(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2})
+	status := n.listedSegment("news")
+	for rateCap := range uint32(2) { // Each returns once both gateways have it, so each has read past the other's news of the channel.
+		_, err := n.Admin.SetRateCap(bounded(t), &tombolav1.SetRateCapRequest{Account: "news", RateCap: 300 + rateCap})
+		require.NoError(t, err)
+	}
+	n.Gateways[0].Pause()
+	time.Sleep(registry.MaxAge)
+	n.Ledgers[0].Kill()
+	n.Gateways[0].Resume()
+	require.Equal(t, "200", status())
 }

@@ -138,8 +138,8 @@ func TestTheBalancerKeepsTheEncodersOfAProcessThatFailsItsCheck(t *testing.T) {
 	encoder := sendTo(t, "rtmp://"+b.rtmp+"/live/"+c.StreamKey)
 	n.awaitEncoders(c, "primary rtmp on air")
 
-	// The other gateways take this for a split, and so does each ingest process.
-	lost := []*cluster.Node{n.Gateways[2], n.Ledgers[0]}
+	// The last gateway takes this for a split, and so does each ingest process.
+	lost := []*cluster.Node{n.Gateways[1], n.Gateways[2], n.Ledgers[0]}
 	for _, node := range lost {
 		node.Pause()
 	}

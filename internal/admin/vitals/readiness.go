@@ -39,6 +39,8 @@ type Readiness struct {
 type RegistryState struct {
 	AgeMs   int64 `json:"age_ms"`
 	Revoked int   `json:"revoked"`
+	// ChangedAt is the version of its last read that had news of a channel or of a revocation.
+	ChangedAt uint64 `json:"changed_at"`
 }
 
 // Reaches reports whether the gateway is in touch with a playlist group.

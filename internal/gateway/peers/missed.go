@@ -19,7 +19,7 @@ func (w *Watch) learnFrom(ctx context.Context, client *vitals.Client, address st
 		return
 	}
 	ownRead, otherRead := w.Registry.ReadAt(), asked.Add(-time.Duration(answer.Registry.AgeMs)*time.Millisecond)
-	if otherRead.Sub(ownRead) > outlastedBy {
+	if version, _ := w.Registry.Versions(); answer.Registry.ChangedAt > version && otherRead.Sub(ownRead) > outlastedBy {
 		w.outlastedRead.Store(&ownRead)
 	}
 	if answer.Registry.Revoked > w.Registry.RevokedCount() {
@@ -29,12 +29,13 @@ func (w *Watch) learnFrom(ctx context.Context, client *vitals.Client, address st
 	}
 }
 
-// outlasted reports whether the ledger is known to have gone on without this gateway since its last read.
+// outlasted reports whether the ledger is known to have changed a channel or revoked a key without this gateway, since its last read.
 func (w *Watch) outlasted() bool {
 	read := w.outlastedRead.Load()
 	return read != nil && read.Equal(w.Registry.ReadAt())
 }
 
 func (w *Watch) registryState() *vitals.RegistryState {
-	return &vitals.RegistryState{AgeMs: time.Since(w.Registry.ReadAt()).Milliseconds(), Revoked: w.Registry.RevokedCount()}
+	_, changedAt := w.Registry.Versions()
+	return &vitals.RegistryState{AgeMs: time.Since(w.Registry.ReadAt()).Milliseconds(), Revoked: w.Registry.RevokedCount(), ChangedAt: changedAt}
 }

@@ -95,6 +95,8 @@ type view struct {
 	gateways   map[string]*v1.Gateway
 	engines    map[string]*v1.Engine
 	revoked    map[[2]string]*v1.Holder
+	// changedAt is the version of the last read that had news of a channel or of a revocation.
+	changedAt uint64
 	// convictions has each worker's last, of those that were made since the first read.
 	convictions map[proof.Key]*v1.Conviction
 }
@@ -126,7 +128,8 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	asked := time.Now()
 	d.request.Channels = d.channels.unanswered()
 	changes, err := d.ledger.Sync(ctx, &d.request)
-	if err == nil && changes.GetChannelsLeftOut() {
+	leftOut := changes.GetChannelsLeftOut()
+	if err == nil && leftOut {
 		if d.request.Channels = append(d.channels.startOver(), d.channels.unanswered()...); len(d.request.Channels) > 0 {
 			changes, err = d.ledger.Sync(ctx, &d.request)
 		}
@@ -142,8 +145,13 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	old := d.view.Load()
 	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
 	d.channels.take(channels, d.request.Channels, old.newlySuspended(changes.GetAccounts()), &update)
+	changedAt := old.changedAt
+	if leftOut || len(channels) > 0 || len(changes.GetRevoked()) > 0 {
+		changedAt = changes.GetVersion()
+	}
 	d.view.Store(&view{
 		version:     changes.GetVersion(),
+		changedAt:   changedAt,
 		freshUntil:  update.FreshUntil,
 		paused:      changes.GetPaused(),
 		accounts:    merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),

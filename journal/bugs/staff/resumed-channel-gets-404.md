@@ -5,7 +5,8 @@
 **Cause.** Only a change that takes something away [waited for the gateways](../../decisions/viewers/changes-wait-for-gateways.md). A gateway reads the ledger again for a channel that it lacks, but not for one that it has as suspended.
 
 **Fix.** The resumption of a channel or an account waits too.
+I missed its kin, which the same tester then found: if the ledger stopped just after a turn to public, viewers were told "private" for the whole outage. Every change of policy now waits.
 
-**Test.** `TestARecordingIsServedOnceItsResumptionHasReturned` failed before the fix.
+**Test.** `TestARecordingIsServedOnceItsResumptionHasReturned` and `TestAChannelThatTurnedPublicJustBeforeAnOutageIsNotCalledPrivate` failed before their fixes.
 
 **Cost.** The call takes as long as a suspension.

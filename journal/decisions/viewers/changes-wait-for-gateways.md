@@ -40,7 +40,7 @@ Revoking a signing key does not wait. Tokens are judged against the playlist, so
 
 ## What it costs
 
-- These calls wait for one period of reads at most, and one more read: deleting, suspending or resuming a channel, making it private, a new stream key, retiring an engine, and a change of checks, caps, low latency or the rate cap.
+- These calls wait for one period of reads at most, and one more read: deleting, suspending or resuming a channel, making it private or public, a new stream key, retiring an engine, and a change of checks, caps, low latency or the rate cap.
   40 deletions through the API, with three gateways on four busy cores, took a median of 173 ms and at most 295. The last release took 30 and 32. One just after a gateway was killed took 4,985 ms, and 30 before.
 - A gateway that alone is cut off from the whole ledger answers 503 for public segments after 5 s, where it used to serve those that it had seen listed.
 - A virtual machine that is frozen with its monotonic clock wakes with a copy that it takes for fresh, until its next read. Bans have the same limit.
