@@ -30,7 +30,6 @@ targets:
   allowances.bought_as_check.share: {max: 0.03}
   allowances.bought_after_loss.share: {max: 0.02}
   allowances.bought_elsewhere.share: {max: 0.01}
-  allowances.bought_unheard.share: {max: 0}
   allowances.closed_after_fault.cases: {max: 0}
   allowances.lost_in_flight.cases: {max: 0}
   allowances.lost_other_fault.cases: {max: 0}

@@ -88,10 +88,12 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 func (c *channel) whyBoughtElsewhere(s *slot, first, r *attempt) allowance {
 	overlap := !c.before(first.reply.At, r.At) // Either may then be the one that was left.
 	switch {
-	case c.mayHaveFailed(s, first, r.At), overlap && c.mayHaveFailed(s, r, r.At), c.fellSilent(s, first, r.At):
+	case c.mayHaveFailed(s, first, r.At), overlap && c.mayHaveFailed(s, r, r.At):
 		return boughtElsewhere
 	case c.lostEveryWorker(first, r.At):
 		return boughtUnheard
+	case c.fellSilent(s, first, r.At):
+		return boughtInSilence
 	}
 	return none
 }

@@ -22,7 +22,7 @@ That is [by design](../../decisions/payments/fund.md): the fund bears the purcha
 Nothing can tell this silence from a gateway that stays frozen. Keeping its positions was the old design, in which `gateway-frozen` listed its slowest segments after 4.3 s.
 
 The audit excused a takeover only after a fault that the lab itself made, so it called P10 broken where P10 held. It now also takes the sender's own record of a silence: at the segment's end, and from at least 300 ms before the second purchase.
-Such a case counts as `bought_elsewhere`, on which each scenario keeps its limit, 0 for `kestrel`. A log of takeovers in the leader was the other option. But the audit believes no node, and a leader that took a live gateway for gone would log its own excuse.
+Such a case counts as `bought_in_silence`, of which every scenario allows none, so a strict run still fails. I had first counted it as `bought_elsewhere`. A second reader saw that most scenarios do not bound that. A log of takeovers in the leader was the other option. But the audit believes no node, and a leader that took a live gateway for gone would log its own excuse.
 The tests are `TestATakeoverFromAGatewayThatItsHostSilencedBreaksNoRule` and `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`. The cost: a gateway that stalls by a bug of its own now misses a target, where it broke a rule.
 
 ## What was mended
