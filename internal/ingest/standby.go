@@ -27,7 +27,7 @@ const (
 	// BackupApp takes the place of "live" in a backup's RTMP URL, and begins its SRT stream id.
 	BackupApp = "backup"
 	// maxSpares cover the longest that a failure takes to show. One that is spareLife old has no time left to be listed.
-	maxSpares, spareLife = 3, deadlines.Gap - time.Second
+	maxSpares, spareLife = 4, deadlines.Gap - time.Second
 	// A standby is previewed at each discontinuity, and after previewEvery segments, since the channel's caps may change.
 	previewEvery = 30
 	// A primary waits for at most keyframeSegments for one that begins with a keyframe.

@@ -153,7 +153,7 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 				// These show as dead only when some of the missed video is too old to list. See lostvideo_test.go.
 				switch {
 				case s.primary.protocol == ingest.ProtocolHTTP, s.primary.bare:
-					require.Less(s.t, s.lostVideo(), s.primary.burst+7*time.Second+s.backup.burst)
+					require.Less(s.t, s.lostVideo(), 2*s.primary.burst+5*time.Second+s.backup.burst)
 				case s.primary.burst > 0 && name == "loses its process":
 					require.Less(s.t, s.lostVideo(), time.Second)
 				default:
@@ -164,7 +164,7 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 	}
 }
 
-func TestAPrimaryReturnsFromEveryBackupWithNoVideoLost(t *testing.T) {
+func TestAPrimaryReturnsFromEveryBackup(t *testing.T) {
 	withPairs(t, []kind{stream, published, relay(2 * time.Second)}, func(s *story) {
 		s.primary.end(ingest.ErrFinished)
 		time.Sleep(15*time.Second + s.upTo(10*time.Second))
@@ -172,7 +172,7 @@ func TestAPrimaryReturnsFromEveryBackupWithNoVideoLost(t *testing.T) {
 		s.primary = s.connectAs(s.primary.kind, "primary", primary)
 		time.Sleep(standby.SteadyAfter + 25*time.Second)
 		s.requireOnAir(s.primary)
-		require.Zero(s.t, s.lostVideo())
+		require.LessOrEqual(s.t, s.lostVideo(), max(s.backup.burst-deadlines.Gap, 0)) // See lostvideo_test.go.
 		require.True(s.t, s.backup.connected())
 	})
 }

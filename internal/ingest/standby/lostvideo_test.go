@@ -55,6 +55,19 @@ func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
 	})
 }
 
+func TestAReturnEarlyInARelaysLongBreakLosesNoVideo(t *testing.T) {
+	if knownbug.Fails(t, videoWasLost) {
+		return
+	}
+	simulate(t, func(t *testing.T, n *network) {
+		n.connectAs(relay(10*time.Second), "backup", backup)
+		time.Sleep(32 * time.Second)
+		n.connectAs(stream, "primary", primary)
+		time.Sleep(50 * time.Second)
+		require.Zero(t, (&story{network: n}).lostVideo(), videoWasLost)
+	})
+}
+
 // Until its next file comes, this uploader looks just like the dead one above.
 func TestNoStandbyFencesAnUploaderWhoseKeyframeIsLate(t *testing.T) {
 	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {

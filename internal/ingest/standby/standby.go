@@ -35,7 +35,7 @@ const (
 	ReliefWithin = playlist.OffAir
 	// keyframeWait is how much longer than the last an uploader's next file may be.
 	keyframeWait = 10 * time.Second
-	// longestBurst is the most video that a relay sends at a time. A sender that has had no break for so long sends evenly.
+	// longestBurst is the most video that a relay sends at a time.
 	longestBurst = 10 * time.Second
 )
 
@@ -54,8 +54,8 @@ type Flow struct {
 	Burst time.Duration
 	// stall is its newest break, if that is longer than its bursts explain, until sinceBreak shows that it is over.
 	stall, sinceBreak time.Duration
-	// even says that it has gone without a break for longestBurst, and that none has ended since.
-	even bool
+	// flowing adds up the ticks in which frames came, since its last break ended.
+	flowing time.Duration
 }
 
 // Tick is called every ReportEvery. waiting says that input is being waited for, and paused that the process has not been running.
@@ -73,8 +73,6 @@ func (f *Flow) Tick(gotFrame, waiting, paused bool) {
 		f.stall, f.sinceBreak = f.Silent, 0
 	case f.Silent > Pause:
 		f.stall, f.sinceBreak = 0, 0
-	case f.sinceBreak > longestBurst:
-		f.Burst, f.even = 0, true
 	case f.sinceBreak > 2*Pause:
 		f.stall = 0
 	}
@@ -82,20 +80,26 @@ func (f *Flow) Tick(gotFrame, waiting, paused bool) {
 
 func (f *Flow) endSilence() {
 	if f.Silent > Pause {
-		if !f.even {
+		if !f.even() {
 			f.Burst = min(f.Silent, longestBurst)
 		}
-		f.even = false
+		f.flowing = 0
 	}
-	f.Silent = 0
+	if f.Silent, f.flowing = 0, f.flowing+ReportEvery; f.even() {
+		f.Burst = 0
+	}
 }
+
+// even reports whether frames have kept coming for longer than a burst takes.
+func (f *Flow) even() bool { return f.flowing > 2*Pause }
 
 // BetweenBursts reports whether the encoder sends in bursts, and its next is not overdue.
 func (f *Flow) BetweenBursts() bool { return f.Burst > 0 && f.Silent <= f.Burst+Pause }
 
 // excusedBreak returns how long a sender in bursts may be silent beside this standby. Its usual breaks make it give way only to one that sends evenly.
+// A new one lacks the video since the last burst, so it waits for the next while its own first segment can still be listed.
 func (f *Flow) excusedBreak(s *pb.AirStatus) time.Duration {
-	if f.even {
+	if f.even() && f.Steady >= deadlines.Gap {
 		return 0
 	}
 	return ms(s.BurstMs) * 3 / 2 // A relay that has just missed a segment asks again after half of one.
@@ -160,8 +164,6 @@ type Watch struct {
 	inTouch, graceUntil time.Time
 	// From firstSurplus to lastSurplus, statuses called it one too many without a Pause.
 	firstSurplus, lastSurplus time.Time
-	// excused is settled early in each silence. Later, the video from its beginning would be too old to list.
-	excused time.Duration
 }
 
 // Surplus takes each status, and reports whether the standby with this id is one too many. It may seem so for a while
@@ -199,11 +201,8 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		patience += max(e.stall, e.Burst)
 	}
 	lost := now.Sub(w.changed) >= patience && !now.Before(w.graceUntil)
-	if first || ms(s.SilentMs) < SilentAfter {
-		w.excused = e.excusedBreak(s)
-	}
 	// A new standby has had no break yet. If it sends in bursts too, its first is over within a Pause.
-	silent := ms(s.SilentMs) >= max(SilentAfter, max(e.stall, w.excused)+Pause) && now.Sub(w.inTouch) >= Pause
+	silent := ms(s.SilentMs) >= max(SilentAfter, max(e.stall, e.excusedBreak(s))+Pause) && now.Sub(w.inTouch) >= Pause
 	switch {
 	case s.Over || lost || silent && !s.AwaitsSegment:
 		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
