@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
@@ -182,8 +183,11 @@ func TestAnEncoderThatReconnectsDoesNotWaitForItsSilentConnection(t *testing.T) 
 }
 
 func TestAStreamsSegmentsAfterAShortStallKeepTheirOwnSixSeconds(t *testing.T) {
+	requireOwnSixSecondsAfter(t, 4300*time.Millisecond)
+}
+
+func requireOwnSixSecondsAfter(t *testing.T, stall time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		const stall = 4300 * time.Millisecond
 		p, _ := watched()
 		p.submit = func(submitted) error { time.Sleep(3 * time.Second); return nil }
 		stream, feed := io.Pipe()
@@ -206,4 +210,11 @@ func TestAStreamsSegmentsAfterAShortStallKeepTheirOwnSixSeconds(t *testing.T) {
 			assert.Less(t, s.Ingested.Sub(came), 100*time.Millisecond, "the 6 s of position %d began late", s.Source.Position)
 		}
 	})
+}
+
+// See journal/decisions/ingest/what-the-deadline-still-excuses.md.
+func TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds(t *testing.T) {
+	if !knownbug.Fails(t, "began late") {
+		requireOwnSixSecondsAfter(t, 12*time.Second)
+	}
 }

@@ -38,11 +38,15 @@ func (m *Machine) putOff(ch *channel, b Broadcast, backup bool, was announced, t
 	ch.debuts = slices.DeleteFunc(ch.debuts, func(d debut) bool { return d.to <= max(d.from, ch.shown.next()) })
 }
 
-// announceShown makes the notices that are due when an entry is shown.
-func (m *Machine) announceShown(ch *channel, e *Entry) {
-	if e.Gap() && ch.announcesGaps {
-		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: e.Position})
+// announceGap lets the gaps that one batch shows in a row share a letter, so that an outage does not fill the queue.
+func (m *Machine) announceGap(ch *channel, position proof.Position, batchHasGap bool) {
+	if ch.announcesGaps && (!batchHasGap || m.version < version7 || !m.outbox.lengthenRun(m.now, ch.name, position)) {
+		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: position})
 	}
+}
+
+// announceShown makes the notices of a broadcast that are due when an entry is shown.
+func (m *Machine) announceShown(ch *channel, e *Entry) {
 	if len(ch.debuts) == 0 || e.Position < ch.debuts[0].from || e.Gap() && e.Position+1 < ch.debuts[0].to {
 		return
 	}

@@ -273,7 +273,10 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 func (m *Machine) settle(ch *channel, out *Outcome) {
 	m.keepForgotten(ch)
 	shown := func(e *Entry) {
-		out.ShowedGap = out.ShowedGap || e.Gap()
+		if e.Gap() {
+			m.announceGap(ch, e.Position, out.ShowedGap)
+			out.ShowedGap = true
+		}
 		m.announceShown(ch, e)
 	}
 	if ch.hasBroadcast() && ch.advance(m.now, m.version, shown) {

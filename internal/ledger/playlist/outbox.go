@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file keeps notices until a gateway has delivered them, since only the group outlives gateways.
@@ -111,6 +113,22 @@ func (m *Machine) post(n Notice) {
 	}
 	n.Number, n.At, n.Date = o.next, m.now, m.date
 	*queue, o.next = append(*queue, letter{Notice: n}), o.next+n.events()
+}
+
+// lengthenRun adds a gap to the newest letter of all, if that has just been posted for the position before.
+func (o *outbox) lengthenRun(now Time, channel string, position proof.Position) bool {
+	queue := o.letters[gapQueue]
+	if len(queue) == 0 {
+		return false
+	}
+	last := &queue[len(queue)-1]
+	follows := last.Subject == channel && last.Position+proof.Position(last.events()) == position
+	if !follows || last.At != now || last.Number+last.events() != o.next {
+		return false
+	}
+	last.Times++
+	o.next++
+	return true
 }
 
 // report posts what a gateway has seen, unless one has said so already.

@@ -89,3 +89,20 @@ func TestAFloodOfGapsDropsOnlyGapsAndCountsThem(t *testing.T) {
 	require.Equal(t, []any{Replaced, proof.Position(3)}, []any{r.Notices[0].Turn, r.Notices[1].Position})
 	require.Zero(t, l.collect(2).Dropped)
 }
+
+func TestALongOutageOfManyChannelsDropsNoGapsEvent(t *testing.T) {
+	const channels, lost = 200, 100
+	l := newLeader()
+	for i := range channels {
+		name := fmt.Sprint("channel", i)
+		start := newStart(name, "first")
+		start.GetStart().Announce = uint32(announceEnds)
+		l.apply(start)
+		l.apply(l.openOf(name, 1, lost-1, "source", 1, 60_000))
+	}
+	var gaps uint64
+	for _, waiting := range l.machine.outbox.letters[gapQueue] {
+		gaps += waiting.events()
+	}
+	require.EqualValues(t, channels*lost, gaps)
+}

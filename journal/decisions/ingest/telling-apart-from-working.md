@@ -62,5 +62,4 @@ The outside checker ran its mix of all faults for 76 s on three cores, with six 
 
 So these runs show no gain: their seeds hardly met the faults that were mended. Three of the five were [in a paused gateway](../../bugs/ingest/segments-that-nobody-can-report.md), and showed within 250 ms of its waking.
 
-**The other two are open.** They were uploads that had been refused for funds, which gives a position back. The group's record has no refused files, so a new epoch takes them for lost, and makes their gaps with the next file that is listed.
-The record would have to keep the last refused file. `TestUploadsThatWereRefusedForFundsGetNoLateGapsFromTheNextOwner` is marked for it.
+The other two were [uploads that had been refused for funds](../../bugs/uploads/refused-files-become-late-gaps.md). [Later runs](../measurements/late-gaps-traced.md) had more outages.

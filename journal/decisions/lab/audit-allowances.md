@@ -194,7 +194,7 @@ So each was asked whether today's product can still give it a case.
 | `fetch_without_leader` | No run with a ledger blackout had one. A failure there is followed by a success, or the entry has gone | Removed |
 | `win_worker_away` | Only for a worker that stays away past the record's end, and every fault is undone by then | Removed |
 | `receipt_expired`, `receipts_unseen` | Only with receipts that last seconds, or in a record older than any that can be read | Removed. The lab refuses such a rule |
-| `listing_hidden` | Only behind a gap that is itself late | Narrowed to a time with no leader |
+| `listing_hidden` | Only behind a gap that is itself late | Narrowed to a time with no leader, and [later removed](../ingest/what-the-deadline-still-excuses.md#the-audit) |
 | The five of P7, `check_late`, `fetch_cut`, `fetch_holders_away`, `fetch_holders_died` | Yes: no design can deliver a verdict with no path, or bytes with no holder | Kept |
 
 The five that were last widened stay. The reports do not say which branch of an allowance a case took, so nothing shows them to be needless.
