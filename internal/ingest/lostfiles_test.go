@@ -127,3 +127,13 @@ func TestALateFileWithResetTimestampsMakesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestLapsMayBeginAtOneAndBeLostWhole(t *testing.T) {
+	const files, lap = 18, 4
+	for lowest := range 2 {
+		name := func(i int) string { return fmt.Sprintf("@1/%d.ts", lowest+i%lap) }
+		assert.Equal(t, positionsBut(files), sendReset(t, files, name, map[int]time.Duration{2 * lap: 1200 * time.Millisecond}), "from %d", lowest)
+		assert.Equal(t, positionsBut(files, 2*lap), sendReset(t, files, name, map[int]time.Duration{2 * lap: -1}), "from %d", lowest)
+		assert.Equal(t, positionsBut(files, 9, 10, 11, 12), sendReset(t, files, name, map[int]time.Duration{9: -1, 10: -1, 11: -1, 12: -1}), "from %d", lowest)
+	}
+}

@@ -1,6 +1,8 @@
 package upload
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -22,10 +24,10 @@ func (h *history) judgeAtWrap(f *playlist.UploadFile, arrived time.Time) (_ verd
 	switch missing := h.missingAtWrap(cursor, f, arrived); {
 	case h.wasSkippedAtWrap(f, arrived):
 		return skipped, true
-	case missing > 0 && missing >= f.Number:
+	case missing > 0 && missing+h.lowestNumber() >= f.Number:
 		return later, true
 	}
-	return next, f.Number == 0
+	return next, f.Number <= h.lowestNumber()
 }
 
 // filesBetween returns how many files a sender had the time to make between two. punctual says that they just fill that time.
@@ -41,7 +43,7 @@ func (h *history) missingAtWrap(before *entry, f *playlist.UploadFile, arrived t
 		return 0
 	}
 	highest := max(before.File.Number, h.highestNumber())
-	byNumber := highest - before.File.Number + f.Number
+	byNumber := highest - before.File.Number + f.Number - min(f.Number, h.lowestNumber())
 	byTime, punctual := filesBetween(before, f, arrived)
 	if punctual && !h.hasWrappedFrom(highest) && byTime <= byNumber+maxOvertaken {
 		return byTime
@@ -56,12 +58,34 @@ func (h *history) highestNumber() (highest uint64) {
 	return highest
 }
 
-// hasWrappedFrom reports whether a file 0 has come right after this number, so that no higher one is ever used.
+func compareNumbers(a, b *entry) int { return cmp.Compare(a.File.Number, b.File.Number) }
+
+// lowestNumber is 0 or 1.
+func (h *history) lowestNumber() uint64 {
+	if slices.MinFunc(h.run(), compareNumbers).File.Number == 1 {
+		return 1
+	}
+	return 0
+}
+
+// lap returns how many numbers have been seen to be in use.
+func (h *history) lap() uint64 { return h.highestNumber() + 1 - h.lowestNumber() }
+
+// withWholeLaps returns how many files are missing if time shows more than their numbers do, by whole laps.
+func (h *history) withWholeLaps(byNumber, byTime uint64) uint64 {
+	wraps := !slices.IsSortedFunc(h.run(), compareNumbers)
+	if wraps && h.countsFiles() && byTime > byNumber && (byTime-byNumber)%h.lap() == 0 {
+		return byTime
+	}
+	return byNumber
+}
+
+// hasWrappedFrom reports whether a lap's first file has come right after this number, so that no higher one is ever used.
 func (h *history) hasWrappedFrom(number uint64) bool {
 	run := h.run()
 	for i := 1; i < len(run); i++ {
 		before, after := run[i-1], run[i]
-		if files, _ := filesBetween(before, &after.File, after.arrived); files == 0 && before.File.Number == number && after.File.Number == 0 {
+		if files, _ := filesBetween(before, &after.File, after.arrived); files == 0 && before.File.Number == number && after.File.Number == h.lowestNumber() {
 			return true
 		}
 	}
@@ -77,10 +101,10 @@ func (h *history) wasSkippedAtWrap(f *playlist.UploadFile, arrived time.Time) bo
 			continue
 		}
 		missing := h.missingAtWrap(before, &after.File, after.arrived)
-		numbers := before.File.Number + 1 + missing - min(missing, after.File.Number)
+		numbers := max(before.File.Number+1+missing-after.File.Number, h.lap())
 		between := func(e *entry) uint64 { return (f.Number + numbers - 1 - e.File.Number%numbers) % numbers }
 		made, _ := filesBetween(cursor, f, arrived)
-		return f.Number < numbers && between(before) < missing && made < between(cursor)
+		return f.Number < h.lowestNumber()+numbers && between(before) < missing && made < between(cursor)
 	}
 	return false
 }

@@ -1,6 +1,6 @@
 # With reset timestamps, some lost uploads got no gap
 
-**Found by** a tester, with ffmpeg's `-reset_timestamps`. Tests of the same kind then found the last three rows.
+**Found by** a tester, with ffmpeg's `-reset_timestamps`. Tests of the same kind found the next three rows, and another tester the last two.
 
 All such files begin at one timestamp, so only their numbers and when they come can show a hole. And the numbers may be a clock's seconds.
 
@@ -11,8 +11,10 @@ All such files begin at one timestamp, so only their numbers and when they come 
 | A lost file 0 began a new broadcast | File 1 looked like a stranger's | It waits for file 0, and then passes it |
 | A file that had been passed at a wrap was taken for one of the next lap | Its number fitted | It gets 410 until that number is due again |
 | `%H%M%S` names made a false gap, or a new broadcast, if a file was late as the minute or the hour changed | 085958 to 090000 counted as 4,042 s | Such a number is also read as a time of day |
+| With the first form of this fix, laps from 1 got a false gap when file 1 was late | It took every lap to begin at 0 | A lap begins at 1 until a file 0 has come |
+| A whole lost lap had no gaps | Its numbers show no hole | A hole of whole laps counts |
 
-**Tests.** `TestALostSecondFileIsAGapThoughTimestampsAreReset`, `TestAFileLostAtAWrapIsAGapThoughTimestampsAreReset`, and the three after them in `lostfiles_test.go`. Those lose each file, and each pair, in turn.
+**Tests.** `TestALostSecondFileIsAGapThoughTimestampsAreReset`, `TestAFileLostAtAWrapIsAGapThoughTimestampsAreReset`, and the four after them in `lostfiles_test.go`. Those lose each file, and each pair, in turn.
 
-**Cost.** A guess can now be wrong the other way. At the first wrap, or at a clock's second file, a file that is late by whole files' lengths, give or take 0.5 s, gets gaps before it that stand for no video. So does a sender with no id that restarts after such a pause of up to four files.
+**Cost.** A guess can now be wrong the other way. At the first wrap, or at a clock's second file, a file that is late by whole files' lengths, give or take 0.5 s, gets gaps before it that stand for no video. So does a sender with no id that restarts after such a pause of up to four files, and one that stalls for exactly a lap.
 Nothing that has arrived by then tells the two apart. A false gap loses no video, and a missing one breaks the promise.
