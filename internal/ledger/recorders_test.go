@@ -1,23 +1,30 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func TestARecorderThatReachesOneNodeLearnsOfTheOthersAndIsFoundThroughAny(t *testing.T) {
+func TestEachCallAboutRecordingIsOnlyForItsRoles(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	recorder := n.party(proof.RoleRecorder)
-	follow := func() bool {
-		reply, _ := recorder.RecordersAt(recorder.Nodes()[2]).Follow(n.ctx, &pb.FollowRequest{Recorder: &pb.Recorder{StoreId: "store"}})
-		return len(reply.GetMembers()) == 3
+	for role, p := range map[proof.Role]party{
+		proof.RoleNone: n.owner, proof.RoleAdmin: n.admin, proof.RoleGateway: n.gateway, proof.RoleReferee: n.referee,
+		proof.RoleIngest: n.party(proof.RoleIngest), proof.RoleRecorder: n.party(proof.RoleRecorder),
+	} {
+		onlyFor := func(call string, got connect.Code, roles ...proof.Role) {
+			require.Equal(t, !slices.Contains(roles, role), got == connect.CodePermissionDenied, "%s by a %v got %v", call, role, got)
+		}
+		onlyFor("Follow", code(p.Recorders().Follow(n.ctx, &pb.FollowRequest{})), proof.RoleRecorder)
+		onlyFor("ListRecorders", code(p.Recorders().ListRecorders(n.ctx, &pb.ListRecordersRequest{})), proof.RoleGateway, proof.RoleAdmin)
+		onlyFor("GetRetention", code(p.Library().GetRetention(n.ctx, &pb.GetRetentionRequest{})), proof.RoleRecorder)
+		onlyFor("ConfirmWithdrawal", code(p.Library().ConfirmWithdrawal(n.ctx, &pb.ConfirmWithdrawalRequest{})), proof.RoleRecorder)
+		onlyFor("AnnounceRecording", code(p.Library().AnnounceRecording(n.ctx, &pb.AnnounceRecordingRequest{})), proof.RoleRecorder)
 	}
-	n.until(follow)
-	listed := must(n.party(proof.RoleGateway).Recorders().ListRecorders(n.ctx, &pb.ListRecordersRequest{}))
-	require.Len(t, listed.Recorders, 1)
 }

@@ -51,7 +51,8 @@ type channel struct {
 	// queue has the segments from stored on, in order. It may have holes.
 	queue  []*segment
 	stored recording.Cursor
-	// othersAdvanced is when another recorder last stored something.
+	// othersStored is how far other recorders have stored, and othersAdvanced when that last grew.
+	othersStored   recording.Cursor
 	othersAdvanced time.Time
 
 	// tip is that of the newest recording, as of tipRead, which is zero unless it was read from the store or written to it.
@@ -95,13 +96,7 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 	if feed.OthersHeld != nil {
 		c.othersHeld = new(recording.CursorFromProto(feed.OthersHeld))
 	}
-	if stored := recording.CursorFromProto(feed.OthersStored); c.stored.Before(stored) {
-		c.advance(stored)
-		c.othersAdvanced, c.nextRepair = time.Now(), time.Time{}
-		if !c.owned {
-			c.failures = 0 // It has no more turns at the store, by which to see that it works again.
-		}
-	}
+	c.noteOthersStored(recording.CursorFromProto(feed.OthersStored))
 	fed := channelFeed{feed, &change, playlist.Stretches(change.RecordingLog), c.next}
 	for _, seg := range fed.segments() {
 		c.lastListed = max(c.lastListed, seg.at)
@@ -118,6 +113,22 @@ func (c *channel) apply(whole *v1.Feed, feed *v1.ChannelFeed) (added []*segment,
 		c.recordedSince, c.turnedOff, c.stretches = playlist.Time(feed.RecordedSince), playlist.Time(feed.EarlierUntil), fed.stretches
 	}
 	return added, nil
+}
+
+// noteOthersStored keeps a live recording's segments until the tip that has them is here. Its writer may die just as the store goes down.
+func (c *channel) noteOthersStored(stored recording.Cursor) {
+	if !c.stored.Before(stored) {
+		return
+	}
+	if c.othersStored.Before(stored) {
+		c.othersStored, c.othersAdvanced, c.nextRepair = stored, time.Now(), time.Time{}
+		if !c.owned {
+			c.failures = 0 // It has no more turns at the store, by which to see that it works again.
+		}
+	}
+	if mayServeIt := (c.owned || c.backedUp) && isOpen(c.tip); !mayServeIt {
+		c.advance(stored)
+	}
 }
 
 // endOf returns the position after a change's entries, which skip those that a broadcast leapt over.
@@ -215,10 +226,11 @@ func (c *channel) shouldWrite() bool {
 	if time.Now().Before(c.nextWrite) {
 		return false
 	}
-	if len(c.queue) == 0 {
+	unstored, _ := c.find(c.othersStored)
+	if unstored == len(c.queue) {
 		return c.owned && (!c.tipIsCurrent() || c.vanished != nil || isOpen(c.tip) && c.graceIsOver(c.tip.Head))
 	}
-	first := c.queue[0]
+	first := c.queue[unstored]
 	if c.owned {
 		return first.place != atGateways || !c.tipIsCurrent()
 	}

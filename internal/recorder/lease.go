@@ -63,7 +63,7 @@ func (r *Recorder) MayShow(head *recording.Head) bool {
 // isWhole reports whether a head has all of its recording's entries, though the channel has listed more.
 // That happens when recording is turned off, or the next segment begins another recording.
 func (c *channel) isWhole(head *recording.Head) bool {
-	if moreIsStored := head.Next.Before(c.stored); moreIsStored {
+	if moreIsStored := head.Next.Before(c.stored) || head.Next.Before(c.othersStored); moreIsStored {
 		return false
 	}
 	if i, _ := c.find(head.Next); i < len(c.queue) {

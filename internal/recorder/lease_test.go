@@ -13,6 +13,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // watch keeps asking every recorder where a channel's live recording ends, as gateways that share no memory would, and requires that
@@ -98,4 +99,20 @@ func TestALiveRecordingIsNoShorterAtAnotherGateway(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode(t *testing.T) {
+	if knownbug.Fails(t, "ends the playlist at") {
+		return
+	}
+	inWorld(t, 2, func(_ *testing.T, w *world) {
+		w.during(time.Minute, func() {
+			time.Sleep(20 * time.Second)
+			w.with(func() { w.nodes[0].onlyNode, w.nodes[1].onlyNode = "1", "2" })
+			time.Sleep(10*time.Second + 1500*time.Millisecond)
+			defer w.watch("a", 70*time.Millisecond)()
+			w.with(func() { w.nodes[1].cutOffFromLedger = true }) // Its lease outlasts the next listing.
+			time.Sleep(3 * time.Second)
+		})
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 // diskLosses are the ways in which a machine loses what it had spooled.
@@ -83,4 +85,46 @@ func TestALiveRecordingIsServedWhileTheStoreIsDownAndItsOwnerFails(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestALiveRecordingIsServedThoughItsOwnerTakesTheLastTipWithIt(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.during(2*time.Minute, func() {
+			time.Sleep(40 * time.Second)
+			owner, others := w.owner()
+			w.with(func() { owner.cutOffFromPeers = true })
+			for last := w.newestPack(); w.newestPack() == last; {
+				time.Sleep(100 * time.Millisecond)
+			}
+			time.Sleep(time.Second) // It has told the ledger.
+			owner.kill()
+			w.store.set(storeFault{down: true})
+			time.Sleep(6 * time.Second)
+			require.InDelta(t, int(w.listedCount("a")), len(w.readUnstored(others[0])), 1)
+			w.store.set(storeFault{})
+		})
+		w.requireWhole("a")
+	})
+}
+
+func TestNoTimerLimitsAnOutageOfTheStore(t *testing.T) {
+	inWorld(t, 1, func(_ *testing.T, w *world) {
+		w.store.set(storeFault{down: true})
+		w.broadcast("a", 20*time.Second)
+		time.Sleep(2 * time.Hour)
+		w.store.set(storeFault{})
+		w.requireWhole("a")
+	})
+}
+
+func TestOnlyTheLastSegmentBecomesAGapIfAllGatewaysDieAtOnce(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		w.broadcast("a", 20*time.Second)
+		w.with(func() { clear(w.channel("a").blobs) })
+		w.broadcast("a", 20*time.Second)
+		time.Sleep(75 * time.Second)
+		lost, unseen := w.audit("a")
+		require.Equal(t, []proof.Position{9}, lost)
+		require.Empty(t, unseen)
+	})
 }

@@ -31,6 +31,7 @@ type span struct{ from, until recording.Cursor }
 func (r *Recorder) repair(c *channel) {
 	r.saveWithdrawals(c.Channel)
 	r.copyTip(r.life, c)
+	r.readTipIfBehind(c)
 	r.mu.Lock()
 	saved, tip := c.savedTip, c.tip
 	r.mu.Unlock()
@@ -94,6 +95,21 @@ func (r *Recorder) copyTip(ctx context.Context, c *channel) {
 		if tip, err := recording.DecodeTip(reply.GetData()); err == nil {
 			r.learnTip(tip)
 		}
+	}
+}
+
+// readTipIfBehind is for when no peer has given the tip of what others have stored.
+func (r *Recorder) readTipIfBehind(c *channel) {
+	r.mu.Lock()
+	behind := c.stored.Before(c.othersStored)
+	r.mu.Unlock()
+	if !behind {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.life, headPatience)
+	defer cancel()
+	if tip, err := r.Store.Newest(ctx, c.Channel); err == nil && tip.Head != nil {
+		r.learnTip(tip)
 	}
 }
 

@@ -151,13 +151,6 @@ func (r *Recorder) Withdrawals(channel recording.Channel) (pending []recording.W
 	return nil, 0
 }
 
-// Date implements library.Recorder.
-func (r *Recorder) Date() uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.date
-}
-
 // saveWithdrawals may fail, and is tried at each repair. A file that is out of date only has some withdrawals repeated.
 func (r *Recorder) saveWithdrawals(channel recording.Channel) {
 	if pending := r.pendingWithdrawals(channel); len(pending) > 0 {

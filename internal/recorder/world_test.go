@@ -340,6 +340,9 @@ type run struct {
 	// These need w.mu.
 	pausedUntil                       time.Time
 	cutOffFromStore, cutOffFromLedger bool
+	cutOffFromPeers                   bool
+	// onlyNode, if set, is the one ledger node that it reaches.
+	onlyNode string
 }
 
 func (n *node) start() {
@@ -414,7 +417,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 		if node, reply.Clock, reply.Leading = w.rosters[index], uint64(w.clock()), index == w.leader; reply.Leading {
 			w.leaderEntries += len(request.Progress)
 		}
-		if r.cutOffFromLedger {
+		if r.cutOffFromLedger || r.onlyNode != "" && r.onlyNode != address {
 			node = nil
 		}
 	})
@@ -467,7 +470,9 @@ func (r *run) answers() bool {
 }
 
 func over[Request any](ctx context.Context, l link, method func(context.Context, Request) (*recordingv1.Copy, error), request Request) (*recordingv1.Copy, error) {
-	if time.Sleep(5 * time.Millisecond); !l.to.answers() {
+	var cut bool
+	l.to.w.with(func() { cut = l.to.cutOffFromPeers })
+	if time.Sleep(5 * time.Millisecond); cut || !l.to.answers() {
 		pace.Sleep(ctx, 5*time.Second)
 		return nil, errDown
 	}

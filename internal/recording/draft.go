@@ -77,6 +77,7 @@ func (d *Draft) place(e *Entry, blobs map[proof.Hash][]byte) {
 	e.proof, e.renditions = locate(e.Listing.Proof), nil
 	for _, r := range e.Listing.Renditions {
 		e.renditions = append(e.renditions, locate(r.Hash))
+		d.head.InParts = d.head.InParts || r.PartResultIDs != ""
 	}
 }
 

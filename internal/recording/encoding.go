@@ -5,8 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/recording/v1"
@@ -44,20 +46,28 @@ func (b *packBody) finish(head *Head) [][]byte {
 	return b.parts
 }
 
-// headLocation reads a pack's prefix.
-func headLocation(pack uint32, prefix []byte) (Location, error) {
+// decodePrefix returns a pack's format, and where its head is.
+func decodePrefix(pack uint32, prefix []byte) (format uint32, _ Location, _ error) {
 	numbers, ok := bytes.CutPrefix(prefix, []byte(packMagic))
 	if !ok {
-		return Location{}, fmt.Errorf("%w: it does not begin as a pack does", ErrDamaged)
-	}
-	if format := binary.BigEndian.Uint32(numbers); format != packFormat {
-		return Location{}, fmt.Errorf("it has format %d, and this build reads format %d", format, packFormat)
+		return 0, Location{}, fmt.Errorf("%w: it does not begin as a pack does", ErrDamaged)
 	}
 	at := Location{pack, binary.BigEndian.Uint64(numbers[4:]), binary.BigEndian.Uint32(numbers[12:])}
 	if at.Offset > math.MaxUint32 {
-		return Location{}, fmt.Errorf("%w: no pack is as large as it says", ErrDamaged)
+		return 0, Location{}, fmt.Errorf("%w: no pack is as large as it says", ErrDamaged)
 	}
-	return at, nil
+	return binary.BigEndian.Uint32(numbers), at, nil
+}
+
+// checksumOf returns the field that goes before a head's others.
+func checksumOf(fields []byte) []byte {
+	return marshal(&pb.Head{Checksum: new(crc32.ChecksumIEEE(fields))})
+}
+
+func passesChecksum(head []byte) bool {
+	const manifestTag = 1<<3 | byte(protowire.BytesType)
+	size := min(len(head), len(checksumOf(nil)))
+	return bytes.HasPrefix(head, []byte{manifestTag}) || bytes.HasPrefix(head, checksumOf(head[size:]))
 }
 
 func marshal(m proto.Message) []byte {
@@ -126,15 +136,19 @@ func encodeHead(h *Head) []byte {
 		StartedUnixMs: h.Started, EndedUnixMs: h.Ended, DurationMs: h.DurationMs, Bytes: h.Bytes,
 		Discontinuities: h.Discontinuities, ListedGaps: h.ListedGaps, LostGaps: h.LostGaps,
 		RestoreEpoch: h.Next.RestoreEpoch, NextPosition: uint64(h.Next.Position), LastListed: uint64(h.LastListed), AnnouncedGaps: h.AnnouncedGaps,
-		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks), Order: h.Order,
+		WrittenUnixMs: h.Written, Tracks: uint32(h.Tracks), Order: h.Order, InParts: h.InParts,
 	}
 	for _, p := range h.Pages {
 		m.Pages = append(m.Pages, &pb.PageRef{Location: p.proto(), StartMs: p.StartMs, Discontinuities: p.Discontinuities})
 	}
-	return marshal(m)
+	fields := marshal(m)
+	return append(checksumOf(fields), fields...)
 }
 
 func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
+	if !passesChecksum(data) {
+		return nil, errors.New("its head fails its checksum")
+	}
 	var m pb.Head
 	if err := proto.Unmarshal(data, &m); err != nil {
 		return nil, err
@@ -143,14 +157,14 @@ func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(m.Pages) != len(manifest.Pages) {
+	if len(m.Pages) != len(manifest.Pages) || m.Deleted && len(m.Pages) > 0 {
 		return nil, errors.New("its head and its manifest differ in their pages")
 	}
 	h := &Head{
 		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playlist.LadderOf(m.Ladder),
 		Totals: Totals{m.StartedUnixMs, m.EndedUnixMs, m.DurationMs, m.Bytes, m.Discontinuities, m.ListedGaps, m.LostGaps},
 		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playlist.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
-		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order,
+		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts,
 	}
 	for _, p := range m.Pages {
 		h.Pages = append(h.Pages, PageRef{locationOf(p.Location), p.StartMs, p.Discontinuities})

@@ -157,15 +157,24 @@ func (s *Store) headOf(ctx context.Context, ref Ref, pack uint32) (*Head, error)
 	if err != nil {
 		return nil, err
 	}
-	at, err := headLocation(pack, prefix)
+	format, at, err := decodePrefix(pack, prefix)
 	if err != nil {
 		return nil, err
 	}
+	// If the head reads, it is the number that is damaged. So a later format must have heads that fail here.
+	head, err := s.headAt(ctx, ref, at)
+	if errors.Is(err, ErrDamaged) && format != packFormat {
+		return nil, fmt.Errorf("it has format %d, and this build reads format %d", format, packFormat)
+	}
+	return head, err
+}
+
+func (s *Store) headAt(ctx context.Context, ref Ref, at Location) (*Head, error) {
 	data, err := s.read(ctx, ref, at)
 	if err != nil {
 		return nil, err
 	}
-	head, err := decodeHead(ref, pack, data)
+	head, err := decodeHead(ref, at.Pack, data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -3,6 +3,9 @@ package recording_test
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +47,28 @@ func TestARecordingOfWhichNoPackReadsIsErased(t *testing.T) {
 	left, _, err := store.Objects.List(t.Context(), folder, nil, 10)
 	require.NoError(t, err)
 	require.Equal(t, []string{folder + "fffffffd.pack"}, left)
+}
+
+func TestNoFlippedBitInAPackChangesItsHead(t *testing.T) {
+	store, tip := storeWith(t, 1)
+	before, err := store.Head(t.Context(), first)
+	require.NoError(t, err)
+	before.Pack, before.Damaged = 2, true
+	require.NoError(t, store.Write(t.Context(), nextPack(tip, 0, true)))
+	sound, err := store.Head(t.Context(), first)
+	require.NoError(t, err)
+	file, err := os.OpenFile(filepath.Join(store.Folder, first.Channel.Prefix(), "fffffffe/fffffffd.pack"), os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	pack, err := io.ReadAll(file)
+	require.NoError(t, err)
+	for bit := range 8 * len(pack) {
+		flipped := slices.Clone(pack)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		_, err := file.WriteAt(flipped, 0)
+		require.NoError(t, err)
+		head, err := store.Head(t.Context(), first)
+		require.NoError(t, err, "bit %d", bit)
+		require.Contains(t, []*recording.Head{sound, before}, head, "bit %d", bit)
+	}
 }

@@ -158,6 +158,8 @@ type Head struct {
 	Damaged bool
 	// Private says that its segments were listed while the channel was private.
 	Private bool
+	// InParts says that some were shown in parts, and so may yet be found wrong.
+	InParts bool
 	// Ladder has every rendition that was recorded of any of its broadcasts, highest first.
 	Ladder []proof.Profile
 	Tracks Tracks

@@ -27,7 +27,7 @@ func (route *Route) serveMP4(r *viewers.Request, of library.Recording) error {
 	if err := reader.fetch(0); err != nil {
 		return err
 	}
-	return r.Send(viewers.Answer{Kind: route.briefIfRerunsMayBeOpen(mp4, of, &reader.piece), Public: !reader.piece.Private, Content: io.NewSectionReader(reader, 0, reader.piece.Size)})
+	return r.Send(viewers.Answer{Kind: route.briefIfWithdrawable(mp4, of.Channel.Name, &reader.piece), Public: !reader.piece.Private, Content: io.NewSectionReader(reader, 0, reader.piece.Size)})
 }
 
 func (m *mp4Reader) fetch(offset int64) (err error) {

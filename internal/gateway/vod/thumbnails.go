@@ -132,7 +132,7 @@ func (route *Route) serveThumbnail(r *viewers.Request, fetch fetchThumbnail) err
 	}
 	kind := changingPicture
 	if file.Ready {
-		kind = finalPicture
+		kind = route.briefIfWithdrawable(finalPicture, r.Subject.Channel, &file)
 	}
 	download.sending(r.LimitSending())
 	return r.Send(viewers.Answer{Kind: kind, Public: !file.Private, Body: file.Body, Hash: file.Hash})

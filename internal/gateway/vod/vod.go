@@ -169,7 +169,7 @@ func (route *Route) serveFile(ctx context.Context, r *viewers.Request, of librar
 		r.ResponseHeader().Set("Content-Encoding", "gzip")
 	}
 	download.sending(r.LimitSending())
-	return r.Send(viewers.Answer{Kind: route.briefIfRerunsMayBeOpen(kindOf(r.File, file.Ready), of, &file), Public: !file.Private, Body: file.Body, Hash: file.Hash})
+	return r.Send(viewers.Answer{Kind: route.briefIfWithdrawable(kindOf(r.File, file.Ready), of.Channel.Name, &file), Public: !file.Private, Body: file.Body, Hash: file.Hash})
 }
 
 func kindOf(name string, ready bool) *viewers.Kind {

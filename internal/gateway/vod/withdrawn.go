@@ -13,12 +13,14 @@ var errWithdrawn = viewers.RefuseEverywhere(http.StatusGone, library.ErrWithdraw
 var briefKinds = map[*viewers.Kind]*viewers.Kind{
 	readyPlaylist: viewers.NewKind("recorded_playlist", viewers.PlaylistType, viewers.MayBeWithdrawn),
 	segment:       viewers.NewKind("recorded_segment", "video/mp2t", viewers.MayBeWithdrawn),
+	finalPicture:  changingPicture,
 	mp4:           viewers.NewKind("clip", "video/mp4", viewers.MayBeWithdrawn),
 }
 
-func (route *Route) briefIfRerunsMayBeOpen(kind *viewers.Kind, of library.Recording, file *library.File) *viewers.Kind {
-	channel := route.registry.Channel(of.Channel.Name)
-	if brief := briefKinds[kind]; brief != nil && file.Recent && channel != nil && channel.Settings.GetLowLatency() {
+// briefIfWithdrawable does not go by the video's age, since a dispute waits for a referee however long that takes.
+func (route *Route) briefIfWithdrawable(kind *viewers.Kind, name string, file *library.File) *viewers.Kind {
+	channel := route.registry.Channel(name)
+	if brief := briefKinds[kind]; brief != nil && (file.InParts || channel != nil && channel.Settings.GetLowLatency()) {
 		return brief
 	}
 	return kind

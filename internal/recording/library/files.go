@@ -19,9 +19,6 @@ const playlistHeadAge, entryHeadAge = 250 * time.Millisecond, 10 * time.Second
 // No recorder is waited for that would have to be an hour of entries ahead of this one.
 const farAhead = 1800
 
-// The ledger keeps a dispute for a day, if no referee rules on it. recentFor outlasts that.
-const recentFor = day + time.Hour
-
 // ErrDamaged reports stored bytes that are not those that were listed.
 var ErrDamaged = recording.ErrDamaged
 
@@ -33,11 +30,10 @@ type File struct {
 	Gzipped bool        `json:"gzipped"`
 	// Size is that of an MP4, of which Body is a piece.
 	Size int64 `json:"size"`
-	// Recent says that it may have video which was listed so lately that a rerun of it can be open.
-	Recent bool `json:"recent"`
 	// The rest describes the recording.
 	Private bool `json:"private"`
 	Ready   bool `json:"ready"`
+	InParts bool `json:"in_parts"`
 	Entries int  `json:"entries"`
 }
 
@@ -80,8 +76,7 @@ func (l *Library) file(ctx context.Context, r FileRequest) (file File, _ error) 
 var errNoFile = errors.New("the recording has no such file")
 
 func (l *Library) fileOf(ctx context.Context, head *recording.Head, r FileRequest) (_ File, err error) {
-	file := File{Private: head.Private, Ready: head.Manifest.Ready, Entries: int(head.Manifest.Entries)}
-	file.Recent = !head.Closed() || l.reader.Date() < head.Written+uint64(recentFor.Milliseconds())
+	file := File{Private: head.Private, Ready: head.Manifest.Ready, InParts: head.InParts, Entries: int(head.Manifest.Entries)}
 	if r.Name == ManifestFile {
 		file.Body = canon.Marshal(&head.Manifest)
 	} else if r.Name == MP4File && head.Ref.IsClip() {

@@ -55,8 +55,6 @@ type Recorder interface {
 	CatchUp(context.Context, recording.Channel) error
 	// Withdrawals returns those of a channel that the store may lack, and how many the recorder has heard of in all.
 	Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int)
-	// Date is the ledger's, in Unix ms.
-	Date() uint64
 }
 
 // A Library is safe for concurrent use.

@@ -22,14 +22,11 @@ import (
 type hearingRecorder struct {
 	recordingtest.Owner
 	heard atomic.Pointer[[]recording.Withdrawal]
-	date  atomic.Uint64
 }
 
 func (r *hearingRecorder) Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int) {
 	return *r.heard.Load(), len(*r.heard.Load())
 }
-
-func (r *hearingRecorder) Date() uint64 { return r.date.Load() }
 
 // A clippedWorld has a ready recording, and a clip of all of it.
 type clippedWorld struct {
@@ -100,16 +97,4 @@ func TestAClipWithNothingLeftHasNoMP4(t *testing.T) {
 	listed, err := w.admin.List(t.Context(), library.ListRequest{Channel: news, Clips: true, Limit: 2})
 	require.NoError(t, err)
 	require.Equal(t, []bool{true, true, false}, []bool{described.MP4Withdrawn, listed[0].MP4Withdrawn, listed[1].MP4Withdrawn})
-}
-
-func TestFilesAreRecentWhileADisputeCanBeOpen(t *testing.T) {
-	w := newClippedWorld(t)
-	for age, recent := range map[time.Duration]bool{time.Minute: true, 24*time.Hour + time.Minute: true, 26 * time.Hour: false} {
-		w.recorder.date.Store(recordingtest.Written + uint64(age.Milliseconds()))
-		for _, name := range []string{"720p/1.ts", "720p.m3u8", library.MP4File} {
-			file, err := w.admin.File(t.Context(), library.FileRequest{Recording: w.whole, Name: name}, library.AnySize)
-			require.NoError(t, err)
-			require.Equal(t, recent, file.Recent, name)
-		}
-	}
 }

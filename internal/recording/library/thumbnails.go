@@ -91,7 +91,7 @@ func (l *Library) thumbnail(ctx context.Context, r ThumbnailRequest) (File, erro
 		return File{}, err
 	}
 	file, err := l.picture(ctx, blob.Hash, r.Width, func(ctx context.Context) ([]byte, error) { return l.readBlob(ctx, head, blob) })
-	file.Private, file.Ready = head.Private, head.Manifest.Ready
+	file.Private, file.Ready, file.InParts = head.Private, head.Manifest.Ready, head.InParts
 	return file, err
 }
 

@@ -138,9 +138,6 @@ func (Owner) Withdrawals(recording.Channel) (pending []recording.Withdrawal, hea
 	return nil, 0
 }
 
-// Date is an hour after all was written.
-func (Owner) Date() uint64 { return Written + 3_600_000 }
-
 // Newest implements library.Recorder.
 func (Owner) Newest(recording.Channel) (ref recording.Ref, known bool) { return ref, false }
 

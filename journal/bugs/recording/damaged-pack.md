@@ -9,4 +9,10 @@
 **Tests.** `TestAChannelIsRecordedPastADamagedPack`, `TestWhatALiveRecordingsDamagedPackHeldBecomesGaps`, `TestARecordingWhoseLastPackIsDamagedBecomesReadyAgain`, `TestARecordingIsContinuedFromItsLastPackThatReads`, `TestADamagedRecordingHidesNoOtherAndIsErasedOnlyWhenDue`.
 
 **Cost.** `recording.ready` may come twice. All of the pack's segments are given up, though most of their bytes may be sound. A withdrawal that only that pack held is lost, if the ledger has forgotten it.
-A head has no checksum, so a flipped bit that still decodes is found only by `verify`.
+
+## A flipped bit
+
+The first fix noticed only a head that did not decode. A second tester flipped single bits: the sweep erased a recording by a wrong date, private video was served with no token, and a channel recorded nothing more.
+
+A head now begins with a checksum, in a field that the last release skips. `TestNoFlippedBitInAPackChangesItsHead` flips each bit of a pack in turn.
+A head that an earlier release wrote has none. There, only a flipped format and a false mark of deletion are noticed.

@@ -33,7 +33,6 @@ In calm it costs each of the two recorders one file of up to 60 kB for each pack
 ## Limits
 
 While the store is down, the segments that are already in it cannot be read, and a broadcast that begins has no recording yet.
-An owner that dies within a second of writing a pack, just as the store goes down, takes that pack's tip with it. The playlist is then refused until either is back.
 
 ## How it is tested
 

@@ -323,7 +323,11 @@ type Head struct {
 	// A recording.Tracks. Earlier releases leave it 0, which means unknown.
 	Tracks uint32 `protobuf:"varint,18,opt,name=tracks" json:"tracks,omitempty"`
 	// Only for a clip that was asked for with a reference.
-	Order         *ClipOrder `protobuf:"bytes,19,opt,name=order" json:"order,omitempty"`
+	Order *ClipOrder `protobuf:"bytes,19,opt,name=order" json:"order,omitempty"`
+	// The CRC-32 of all the other fields, which follow it. The heads of earlier releases have none, and begin with the manifest.
+	Checksum *uint32 `protobuf:"fixed32,20,opt,name=checksum" json:"checksum,omitempty"`
+	// Some of its video was shown in parts. Earlier releases leave it false.
+	InParts       bool `protobuf:"varint,21,opt,name=in_parts,json=inParts" json:"in_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +495,20 @@ func (x *Head) GetOrder() *ClipOrder {
 	return nil
 }
 
+func (x *Head) GetChecksum() uint32 {
+	if x != nil && x.Checksum != nil {
+		return *x.Checksum
+	}
+	return 0
+}
+
+func (x *Head) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
+}
+
 // A ClipOrder lets a repeat of a request find its clip, and finish it.
 type ClipOrder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -604,7 +622,7 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\aPageRef\x12:\n" +
 	"\blocation\x18\x01 \x01(\v2\x1e.tombola.recording.v1.LocationR\blocation\x12\x19\n" +
 	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\x12(\n" +
-	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xb2\x05\n" +
+	"\x0fdiscontinuities\x18\x03 \x01(\rR\x0fdiscontinuities\"\xf0\x05\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\x123\n" +
 	"\x05pages\x18\x02 \x03(\v2\x1d.tombola.recording.v1.PageRefR\x05pages\x12\x18\n" +
@@ -628,7 +646,9 @@ const file_tombola_recording_v1_pack_proto_rawDesc = "" +
 	"\x0eannounced_gaps\x18\x10 \x01(\rR\rannouncedGaps\x12&\n" +
 	"\x0fwritten_unix_ms\x18\x11 \x01(\x04R\rwrittenUnixMs\x12\x16\n" +
 	"\x06tracks\x18\x12 \x01(\rR\x06tracks\x125\n" +
-	"\x05order\x18\x13 \x01(\v2\x1f.tombola.recording.v1.ClipOrderR\x05order\"\xa3\x01\n" +
+	"\x05order\x18\x13 \x01(\v2\x1f.tombola.recording.v1.ClipOrderR\x05order\x12!\n" +
+	"\bchecksum\x18\x14 \x01(\aB\x05\xaa\x01\x02\b\x01R\bchecksum\x12\x19\n" +
+	"\bin_parts\x18\x15 \x01(\bR\ainParts\"\xa3\x01\n" +
 	"\tClipOrder\x12\x1c\n" +
 	"\treference\x18\x01 \x01(\tR\treference\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\tR\arequest\x12\x16\n" +
