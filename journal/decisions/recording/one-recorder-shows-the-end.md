@@ -44,3 +44,6 @@ Gateways now keep nothing about recordings. Their memory of lengths is gone, and
 
 `TestALiveRecordingIsNoShorterAtAnotherGateway` asks every recorder each 70 ms, through eight faults, with the store up and down. No answer may be shorter than an earlier one, nor come over 4 s after it. The seeded stories have the same watcher.
 Each of the lease's four conditions was removed in turn. Two of those builds passed the first six faults, so the two that cut a recorder off from the ledger were added.
+
+At that test's own timing the longest wait is 2.8 s. With the fault at 25 random moments it was up to 3.4 s, and for a stall of 2.8 s up to 4.9 s, in 6 of 50 runs.
+Such a stall can make a silence of just over 3 s. The owner then counts as having been absent, and waits 2 s for a stand-in that was never told. That is left as it is: another node may have told one, and a gateway waits 6 s.
