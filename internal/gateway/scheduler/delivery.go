@@ -25,6 +25,8 @@ const (
 	leastCeilingShare = 0.125
 	// While its worker keeps up, a ceiling rises each second by provenRise if the worker is booked up to it, and else by idleRise.
 	provenRise, idleRise = 0.1, 0.01
+	// An honest machine may be starved for a moment, so its ceiling rises by quickRise to what is usual, or what it has carried. One that falls short again within relapseWithin has no such trust.
+	quickRise, relapseWithin = 1.0, time.Minute
 )
 
 // A delivery is what this gateway has seen of a worker's capacity.
@@ -35,6 +37,9 @@ type delivery struct {
 	spell   spell
 	// It was last flat out at flatOutAt, and last fell short at shortAt.
 	flatOutAt, shortAt time.Time
+	// Its ceiling was last set at cappedAt. mayBeStarved says that this was its first shortfall lately, and left it far under what is usual.
+	cappedAt     time.Time
+	mayBeStarved bool
 }
 
 // A spell is a time for which a worker has been flat out. Each plan that finds it otherwise empties the spell.
@@ -130,7 +135,17 @@ func (s *Scheduler) setCeiling(d *delivery) {
 	d.spell.best = max(d.spell.best, d.spell.capacity(s.now))
 	seen := max(d.spell.best, leastCeilingShare*cores(s.usualCapacity))
 	if doubted := d.believed() != d.stated; doubted || seen < honestShare*cores(d.stated.Capacity) {
-		d.ceiling = (1 - catchUpShare) * seen
+		s.capAt(d, seen)
+	}
+}
+
+func (s *Scheduler) capAt(d *delivery, seen float64) {
+	if since := s.now.Sub(d.cappedAt); since > shortestSpell {
+		d.mayBeStarved = since > relapseWithin
+	}
+	d.ceiling, d.cappedAt = (1-catchUpShare)*seen, s.now
+	if d.mayBeStarved = d.mayBeStarved && seen < honestShare*cores(s.usualCapacity); !d.mayBeStarved {
+		s.boastSeenAt = s.now
 	}
 }
 
@@ -147,7 +162,7 @@ func (s *Scheduler) capOnTrial(w *Worker) {
 func (s *Scheduler) followSpell(w *Worker) {
 	d, behind := &w.delivery, w.attemptsBehind(s.now, behindBy)
 	if keepsUp := w.attemptsBehind(s.now, 0) == 0; keepsUp {
-		w.raiseCeiling()
+		w.raiseCeiling(s.usualCapacity)
 	}
 	booked := w.booking() + d.heldByOthers()
 	halfFull := 2*booked >= min(w.load.Capacity, s.usualCapacity) // An emptier one is behind for some other cause.
@@ -170,9 +185,11 @@ func (w *Worker) attemptsBehind(now time.Time, by time.Duration) (behind int) {
 	return behind
 }
 
-func (w *Worker) raiseCeiling() {
+func (w *Worker) raiseCeiling(usual work.CPU) {
 	d, rise := &w.delivery, idleRise
-	if w.booked() || w.room() < work.Core { // Less may fit no ladder.
+	if d.mayBeStarved && d.ceiling < cores(max(usual, w.carried)) {
+		rise = quickRise
+	} else if w.booked() || w.room() < work.Core { // Less may fit no ladder.
 		rise = provenRise
 	}
 	d.ceiling *= 1 + rise*planEvery.Seconds()

@@ -51,9 +51,6 @@ func TestABoasterThatManyGatewaysShareCostsNoSegment(t *testing.T) {
 
 func TestTheBacklogThatBoastersLeaveIsSoonCleared(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "many segments were late") {
-		return
-	}
 	w := seeded(13, 24, 1)
 	w.load(48, 20*time.Second)
 	requireTimelyTrimBesideBoasters(t, w)

@@ -48,6 +48,8 @@ type planner struct {
 	// Ladders are trimmed to the affordable share of their bytes.
 	affordable float64
 	wokeAt     time.Time
+	// boastSeenAt is when a worker was last found to state far more than it has.
+	boastSeenAt time.Time
 	// otherGateways have reported on the first part of their fleets.
 	otherGateways []ration.Report
 }
@@ -199,7 +201,7 @@ func (s *Scheduler) tighten(p *part, pool ration.Pool, waited time.Duration) {
 	if r.Target == 0 {
 		r.Target = safeLoad
 	}
-	if tooLong := waited - p.bearableWait(s.now, pool.Load); tooLong > 0 {
+	if tooLong := waited - s.bearableWait(p, pool.Load); tooLong > 0 {
 		r.Target = lowerTarget(*r, pool, tooLong)
 	}
 }
@@ -231,11 +233,13 @@ func (s *Scheduler) scopeToTrim(p *part, pool ration.Pool) ration.Scope {
 
 // bearableWait is the longest wait for room that calls for no deeper trim. In a slight shortage a backlog is worked off slowly,
 // so that no more channels lose renditions. In a deep one, most have lost some already.
-func (p *partPlan) bearableWait(now time.Time, load float64) time.Duration {
+func (s *Scheduler) bearableWait(p *part, load float64) time.Duration {
 	switch {
 	case load > deepOverload:
 		return 0
-	case load > plainOverload && now.Sub(p.safeAt) < trimWorksAfter:
+	case s.now.Sub(s.boastSeenAt) < trimWorksAfter:
+		return harmlessWait / 3 // The boast has hidden the shortage, so the backlog is long.
+	case load > plainOverload && s.now.Sub(p.safeAt) < trimWorksAfter:
 		return 2 * harmlessWait // The backlog is from before the trim took effect.
 	}
 	return harmlessWait

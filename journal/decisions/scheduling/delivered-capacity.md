@@ -87,8 +87,36 @@ Over 12 seeds of that test, the median of late segments was then 183. It was 44 
 | A ceiling also lowers a worker's speed | It then looked too slow to be given work, so its ceiling hardly rose |
 | A worker's ceiling is what it held when it first fell behind | No gain in 24 seeds |
 
+## Side by side
+
+The single runs above suggested that ceilings harm honest fleets. `TestAShortageCostsLittleWhetherOrNotWorkersBoast` settles that in the simulation. Workers are lost for good, or starved to an eighth for 4 s.
+Each cell has the gaps, the trimmed and the late among about 2,000 segments, as means of seeds 1001 to 1020. Tuning used only seeds under 104.
+
+| | No ceilings | As above | Now |
+|---|---|---|---|
+| Honest: 4 of 12 lost, with 4 gateways | 0; 757; 88 | 0; 774; 82 | 0; 812; 58 |
+| With 12 gateways | 0; 891; 930 | 0.1; 864; 956 | 0; 844; 440 |
+| Honest: 1 of 10 starved | 0; 0; 40 | 0; **19; 236** | 0; 2; 28 |
+| 4 of 10 starved | 5.8; 68; 499 | 0; **298**; 491 | 0; 153; 268 |
+| One of thrice the usual size starved | 5.7; 111; 496 | 0; **314; 693** | 0; **355**; 141 |
+| One boasts, and 4 are lost, with 4 gateways | **43**; 721; 1,194 | 0; 788; 398 | 0; 837; 147 |
+| With 12 gateways | **105**; 596; 1,519 | 0; 786; 1,429 | 0; 819; 784 |
+
+**They did harm honest fleets, in renditions and waits but not in gaps.** A worker that was starved for 4 s needed half a minute to win its capacity back. To undo them would be worse, since gaps return, for honest fleets too. So two rules were added:
+
+- A worker's first shortfall in a minute, if it is far under what is usual, is taken for starvation. While it keeps up, its ceiling more than doubles each second, to what is usual or what it has carried.
+- Any other is taken for a boast. For the next 9 s the plan bears a wait of 0.4 s, and not 1.2 s, so the backlog is cleared.
+
+| Tried, on four seeds | Result |
+|---|---|
+| The quick rise for every first ceiling | Four starved: 92 trimmed, for 254. But a boaster made 478 late, for 169 |
+| The short wait after every ceiling | The boaster's late fell to 54. But four starved had 448 trimmed |
+| [Ceilings shared in the gateways' reports](delivered-capacity.variants.patch), with the short wait | With 30 gateways, 7 gaps for about 40. It was left out: the default rules put at most 12 gateways on a worker, and one sick gateway could cap workers for all |
+
+With 30 gateways an honest fleet had 5 gaps without ceilings, and 7 with them, each in five of six seeds. So the "9 and 4" above were mostly chance.
+
 ## Open
 
-With 30 gateways, each has too few attempts on a boaster to judge it soon. They could share what they see, in the reports that they already exchange. `TestABoasterThatManyGatewaysShareCostsNoSegment` is marked,
-and so is `TestTheBacklogThatBoastersLeaveIsSoonCleared`.
+A large honest worker that is starved still costs three times the renditions that it did without ceilings, in place of its gaps. It looks like a boaster until it is loaded again.
+With 30 gateways, each has too few attempts on a boaster to judge it soon. `TestABoasterThatManyGatewaysShareCostsNoSegment` is marked.
 A boast of 1.5 times is mostly believed. It made no gap.
