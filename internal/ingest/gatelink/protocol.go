@@ -96,9 +96,10 @@ type preview struct {
 	Frames uint32 `json:"frames,omitempty"`
 }
 
-// An outline is as much of a playlist as a new broadcast needs: whether another is on air, and with which tracks.
+// An outline is as much of a playlist as a new broadcast needs: whether another is on air, how far it has come, and with which tracks.
 type outline struct {
 	Ended   bool           `json:"ended"`
+	First   proof.Position `json:"first"`
 	Entries []outlineEntry `json:"entries"`
 }
 
@@ -115,7 +116,7 @@ type outlineRendition struct {
 }
 
 func outlineOf(view *playlist.View) outline {
-	o := outline{Ended: view.Ended}
+	o := outline{Ended: view.Ended, First: view.First}
 	for _, e := range view.Entries {
 		entry := outlineEntry{Time: e.Time, DurationMs: e.DurationMs, Discontinuity: e.Discontinuity}
 		for _, r := range e.Renditions {
@@ -127,7 +128,7 @@ func outlineOf(view *playlist.View) outline {
 }
 
 func (o outline) view() *playlist.View {
-	view := &playlist.View{Ended: o.Ended}
+	view := &playlist.View{Ended: o.Ended, First: o.First}
 	for _, e := range o.Entries {
 		entry := playlist.Entry{DurationMs: e.DurationMs, Discontinuity: e.Discontinuity, Listing: playlist.Listing{Time: e.Time}}
 		for _, r := range e.Renditions {

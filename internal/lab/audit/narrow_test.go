@@ -212,6 +212,12 @@ func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
 			f := w.fault("kill", "referee", 4*sec, 9*sec)
 			return func() { f.Began = sec }
 		}},
+		{"a gap is late during a cut of a worker", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			late := w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			w.cut(7*sec, 20*sec, "honest")
+			return func() { late.Sent = 7 * sec }
+		}},
 	})
 }
 

@@ -108,8 +108,15 @@ func TestALossyLineExcusesOnlyAFewTimeouts(t *testing.T) {
 }
 
 // A read waits at a gateway while there is no leader, and may be a new one's first answer.
-func TestAReadIsJudgedByTheLedgerThatAnsweredIt(t *testing.T) {
-	judge(t, []line{})
+func TestEvenANewLeadersFirstAnswerMustHaveItsGaps(t *testing.T) {
+	judge(t, []line{
+		{"a gap is late, though a node returned while the read waited", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			waited := w.read(1, 15*sec, 16*sec, *w.entry)
+			w.fault("kill", "ledger-2", 7*sec, 15200*ms)
+			return func() { waited.Sent = 7500 * ms }
+		}},
+	})
 }
 
 // A link that is aborted takes with it the cancel that was queued behind the source.
