@@ -13,11 +13,7 @@ import (
 
 // This file gives parts' durations as the ledger has them, and their target. See journal/decisions/viewers/part-target.md.
 
-const (
-	// At 20 frames a second, parts last 350 and 300 ms, and the usual target is too long for the second kind.
-	longestAt20, targetAt20 = 350 * mpegts.TicksPerMs, 352 * mpegts.TicksPerMs
-	targetStep              = 40 * mpegts.TicksPerMs
-)
+const targetStep = 40 * mpegts.TicksPerMs
 
 // partTarget returns a rendition's, in ticks. At the usual frame rates, parts are sealed to fit the usual target. At others it rises to cover them.
 func partTarget(view *playlist.View, rendition string) uint32 {
@@ -26,14 +22,14 @@ func partTarget(view *playlist.View, rendition string) uint32 {
 	for i := range view.Parts {
 		part := &view.Parts[i]
 		ticks := clock.advance(part, rendition)
-		longest, at20 = max(longest, ticks), at20 && (part.Index > 0 || part.Last || ticks == longestAt20)
+		longest, at20 = max(longest, ticks), at20 && (part.Index > 0 || part.Last || ticks == validate.FirstPartAt20)
 	}
 	covering := (longest + targetStep - 1) / targetStep * targetStep
 	switch {
 	case rendition == proof.AudioRendition:
 		return max(validate.AudioPartTarget, covering)
-	case at20 && longest == longestAt20:
-		return targetAt20
+	case at20 && longest == validate.FirstPartAt20:
+		return validate.PartTargetAt20
 	}
 	return max(validate.UsualPartTarget, covering)
 }

@@ -118,11 +118,28 @@ func TestAPartsDurationDoesNotDependOnOtherSegments(t *testing.T) {
 }
 
 func TestThePartTargetHoldsThoughFramesAreDroppedAtFifteenASecond(t *testing.T) {
-	if knownbug.Fails(t, "the target changed on air") {
-		return
-	}
 	frame := 0
 	watchParts(t, func(p proof.Position) []playlist.Part {
 		return cutAt(p, 15, func() bool { frame++; return frame == 35 })
 	})
+}
+
+func TestThePartTargetHoldsWhicheverFrameIsDropped(t *testing.T) {
+	for _, fps := range []float64{5, 8, 10, 12, 12.5, 15, 20, 24, 25, 30, 50, 60} {
+		steady := partTarget(&playlist.View{Parts: cutAt(0, fps, never)}, "720p")
+		for lost := range int(2 * fps) {
+			frame := 0
+			parts := cutAt(0, fps, func() bool { frame++; return frame == lost })
+			for i := range parts {
+				require.Equal(t, steady, partTarget(&playlist.View{Parts: parts[:i+1]}, "720p"), "at %v a second, without frame %d", fps, lost)
+			}
+		}
+	}
+}
+
+func TestThePartTargetHoldsWhenAnEncoderReturnsAtALowRate(t *testing.T) {
+	if knownbug.Fails(t, "the target changed on air") {
+		return
+	}
+	watchParts(t, func(p proof.Position) []playlist.Part { return cutAt(p, []float64{30, 10}[p/20], never) })
 }

@@ -11,8 +11,13 @@ import (
 // It is declared to, once and for all, and those after it make up the difference. See journal/decisions/viewers/part-target.md.
 
 const (
-	// UsualPartTarget is in ticks. It suits a steady stream of leastUsualRate frames in 1,000 s, or more.
-	UsualPartTarget, leastUsualRate = 360 * mpegts.TicksPerMs, 23_900
+	// UsualPartTarget is in ticks. It suits a steady stream of 12, 15 or 18 frames a second, and from 23.
+	UsualPartTarget = 360 * mpegts.TicksPerMs
+	// At 20 frames a second, parts last FirstPartAt20 and 300 ms, and the usual target is too long for the second kind.
+	// Playlists know that rate by a segment's first part.
+	FirstPartAt20, PartTargetAt20 = 350 * mpegts.TicksPerMs, 352 * mpegts.TicksPerMs
+	// Under leastFittedRate frames in 1,000 s, parts keep their true durations.
+	leastFittedRate = 5000
 	// AudioPartTarget is longer, since sound is cut where the picture is, to a frame of its own.
 	AudioPartTarget = 400 * mpegts.TicksPerMs
 )
@@ -38,11 +43,11 @@ func (e *Expectation) copiesBFrames() bool { return e.Form.Copied && !slices.IsS
 
 // FitEnd takes the true ends of a segment's parts so far, and returns the end to declare for the newest. 0 stands for an unknown one.
 func FitEnd(ends []uint32, last bool, frameRate uint32, audio bool) (declared uint32) {
-	if newest := ends[len(ends)-1]; newest == 0 || frameRate < leastUsualRate {
+	if newest := ends[len(ends)-1]; newest == 0 || frameRate < leastFittedRate {
 		return newest
 	}
 	for i, end := range ends {
-		least, most := uint32(UsualPartTarget*85/100+1), uint32(UsualPartTarget)
+		least, most := partBounds(frameRate)
 		if audio {
 			most = AudioPartTarget
 		}
@@ -53,6 +58,25 @@ func FitEnd(ends []uint32, last bool, frameRate uint32, audio bool) (declared ui
 			end = uint32(i+1) * partTicks
 		}
 		declared = min(max(end, declared+least), declared+most)
+		if opens := i == 0 && !audio && (!last || len(ends) > 1); opens && most == FirstPartAt20 {
+			declared = FirstPartAt20
+		} else if opens && declared == FirstPartAt20 {
+			declared++ // Or playlists would take it for that rate.
+		}
 	}
 	return declared
+}
+
+// partBounds returns the ticks that a part with pictures is declared to last, at least and at most.
+// Dropped frames lower a signed rate for a segment, so one that no camera has is taken for the next that they do.
+func partBounds(frameRate uint32) (least, most uint32) {
+	switch {
+	case frameRate == 19_000, frameRate == 20_000:
+		return PartTargetAt20*85/100 + 1, FirstPartAt20
+	case frameRate >= 11_000 && frameRate != 12_500:
+		return UsualPartTarget*85/100 + 1, UsualPartTarget
+	}
+	// No target suits all parts at these rates, but none need outlast a steady stream's longest.
+	frames := (frameRate + 2999) / 3000
+	return 1, max(UsualPartTarget, frames*1_000_000*mpegts.TicksPerMs/frameRate)
 }

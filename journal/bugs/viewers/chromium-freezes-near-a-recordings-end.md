@@ -16,3 +16,17 @@ But its source shows that it stops looking for holes once it has fetched a finis
 **What stays.** A segment's tracks can still end apart before a gap, when the sound outlasts the picture, and when an encoder falls silent with no goodbye, as one that is killed does by SRT.
 The stall then ends the segment, and silence there would make the sound late if the stream goes on. `TestAStalledStreamsSoundEndsWithItsPicture` is marked.
 Nothing in the playlist helps: Chromium passes over trailing gaps at once, and without `EXT-X-ENDLIST` it cannot seek. Recorded bytes are signed, so they cannot be mended afterwards. The clip's MP4, hls.js and our player are not affected.
+
+## Two tries for a stalled stream
+
+Forty streams at 30 frames a second, with sound up to 0.4 s behind, were sent on in chunks. Each stalled once, and then went on.
+
+| At the stall | Segments that end in a hole | Streams that got longer | Sound reported as late |
+|---|---|---|---|
+| **Nothing, as shipped** | 35 | 0 | 0 |
+| [Fill with silence](chromium-freezes-fill-at-a-stall.patch) | 0 | 40, by up to 0.64 s | 7 |
+| [Cut where the sound ends, and keep the later pictures back](chromium-freezes-cut-at-the-sound.patch) | 35 | 0 | 0 |
+
+The first passes the marked test. But the real sound then finds its time taken, so every viewer gets a pause at every stall, and the encoder can be blamed for it. A show of slides grew from 30 s to 48.
+The second closed the first nine holes while segments were cut whole, and none once they went in chunks: those pictures are with the workers before anyone knows of a stall.
+A stall that will end cannot be told from one that will not, and the segment must be signed before its deadline. So neither was taken.

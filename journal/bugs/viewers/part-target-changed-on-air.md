@@ -6,8 +6,8 @@
 
 **Cause.** Each playlist worked the target out anew, from the longest recent part of any rendition.
 
-**Cure.** From 24 frames a second the target is 0.36 s, and parts are sealed with durations that fit it. [The options](../../decisions/viewers/part-target.md).
+**Cure.** From 24 frames a second the target is 0.36 s, and parts are sealed with durations that fit it. From 5 a second they are fitted to their own rate's. [The options](../../decisions/viewers/part-target.md).
 
-**Tests.** `TestThePartTargetHoldsAndPartsFitItThoughFramesAreDropped` drops a quarter of the frames at nine rates, and failed at all nine. `TestASteadyStreamsPartsHaveTheirTrueDurations` guards what Shaka needs.
+**Tests.** `TestThePartTargetHoldsAndPartsFitItThoughFramesAreDropped` drops a quarter of the frames at nine rates, and failed at all nine. `TestThePartTargetHoldsWhicheverFrameIsDropped` covers the low rates. `TestASteadyStreamsPartsHaveTheirTrueDurations` guards what Shaka needs.
 
 **Cost.** At 30 frames a second the hold-back is 1.08 s, where it was 1.002. Where frames are dropped at a part's end, the next part's declared start is not its true one, so Shaka Player may skip to the next keyframe.

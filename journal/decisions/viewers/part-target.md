@@ -14,8 +14,13 @@ Three wishes conflict when frames are dropped where a part ends: a fixed target,
 | **The gateway that seals a part fits its duration, by the signed frame rate** | Taken. The ledger has that figure, so every release prints the same, and no version is needed. A steady stream's durations are still true |
 
 The target is 0.36 s, and not 0.334, because that suits 24, 25, 30, 50 and 60 frames a second alike. So it also holds when an encoder returns at another of those, and it leaves 27 ms for jitter before a duration is bent.
-Lower rates, and B-frames that the builtin engine copies, keep their true durations, and a target that covers the longest recent part. Dropped frames can still change that.
+Rates under 5 a second, and B-frames that the builtin engine copies, keep their true durations, and a target that covers the longest recent part. Dropped frames can still change that.
 
 The audio rendition's last part takes the rest of its segment, which had raised everyone's target to 0.4. HLS lets renditions differ in target, so it has its own. Its parts are all marked `INDEPENDENT`, which they are, and which frees them from the 85%.
 
-**What stays.** At 10 frames a second, parts have 4, 3 and 3 frames, and no target fits both lengths. To declare them longer would spoil every segment in Shaka, so they stay true and short. `TestPartsFitTheirTargetAtTenFramesASecond` is marked.
+**Rates from 5 to 23** were at first left alone, and one dropped frame at 15 a second changed the target. Now no part is declared longer than a steady stream's longest at that rate.
+The signed rate is a mean of 64 frames, so drops lower it: 15 becomes 13, whose parts would last 385 ms. So the rates from 11 that no camera has are fitted to the usual target, at the price of true durations for a stream that really has one.
+A test that drops each frame in turn also found that at 60 a second, a first part of 350 ms was taken for 20 a second, which has a target of its own.
+
+**What stays.** An encoder that returns at 10 frames a second, after 30, changes the target: `TestThePartTargetHoldsWhenAnEncoderReturnsAtALowRate` is marked. Its parts of 400 ms fit no target that suited 333. At 10 frames a second, parts have 4, 3 and 3 frames, and no target fits both lengths. To declare them longer would spoil every segment in Shaka, so they stay true and short. `TestPartsFitTheirTargetAtTenFramesASecond` is marked.
+Both follow from the cut, which is at thirds of a second whatever the rate. 300 is 75% of 400, so true durations and the 85% cannot both be had until a new engine cuts by frames.
