@@ -72,7 +72,19 @@ func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte 
 			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
 		}
 	}
-	return appendSegment(appendStart(b, entry.Discontinuity || find(&entry, rendition) == nil, 0), &entry, rendition, url.PathEscape(rendition))
+	hole := entry.Gap() || rendition != proof.AudioRendition && !entry.HasPicture()
+	return appendSegment(appendStart(b, entry.Discontinuity || hole, 0), &entry, rendition, url.PathEscape(rendition))
+}
+
+// discontinuitySequence also counts those that appendForChromium added.
+func (f form) discontinuitySequence(view *playlist.View, rendition string) uint64 {
+	switch {
+	case f != chromium:
+		return view.Discontinuities
+	case rendition == proof.AudioRendition:
+		return view.Discontinuities + view.Holes.Sound
+	}
+	return view.Discontinuities + view.Holes.Picture
 }
 
 // awaitMore returns a page that lists more than p, or p once the channel has ended or is late.

@@ -6,17 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAGapsDiscontinuityIsStillCountedOnceItHasLeftChromiumsPlaylist(t *testing.T) {
-	if knownbug.Fails(t, "the discontinuity sequence fell") {
-		return
-	}
 	entries, rung := newOrigin().entries(0, 3), proof.DefaultLadder()[0]
 	entries[0].Renditions = nil
-	require.Contains(t, string(renderMedia(&playlist.View{Entries: entries}, rung, chromium)), "#EXT-X-DISCONTINUITY\n")
-	later := &playlist.View{First: 1, Removed: entries[:1], Entries: entries[1:]}
-	require.Contains(t, string(renderMedia(later, rung, chromium)), "DISCONTINUITY-SEQUENCE:1\n", "the discontinuity sequence fell")
+	view := &playlist.View{Entries: entries, Access: playlist.Access{FirstOwn: 1}}
+	later := view.Own()
+	require.Equal(t, entries[1:], later.Entries)
+	for _, rung := range []proof.Profile{rung, {Name: proof.AudioRendition}} {
+		require.Contains(t, string(renderMedia(view, rung, chromium)), "#EXT-X-DISCONTINUITY\n")
+		require.NotContains(t, string(renderMedia(later, rung, chromium)), "#EXT-X-DISCONTINUITY\n")
+		require.Contains(t, string(renderMedia(later, rung, chromium)), "DISCONTINUITY-SEQUENCE:1\n", "the discontinuity sequence fell")
+		require.Contains(t, string(renderMedia(later, rung, standard)), "DISCONTINUITY-SEQUENCE:0\n")
+	}
 }

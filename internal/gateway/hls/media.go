@@ -31,7 +31,7 @@ func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
 	b = append(b, "\n#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)
 	b = append(b, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...)
-	b = strconv.AppendUint(b, view.Discontinuities, 10)
+	b = strconv.AppendUint(b, form.discontinuitySequence(view, rendition), 10)
 	b = append(b, '\n')
 	for i := range view.Entries {
 		entry := &view.Entries[i]

@@ -194,6 +194,9 @@ func (s *window) retire(now Time, version uint32, grew bool) {
 		if listed[i].discontinuity {
 			s.discontinuities++
 		}
+		if version >= version7 {
+			s.holes.count(listed[i])
+		}
 	}
 	s.removed += n
 }

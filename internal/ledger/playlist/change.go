@@ -20,6 +20,7 @@ type viewHeader struct {
 	access          Access
 	withdrawals     []Withdrawal // never changed in place
 	undated         proof.Position
+	holes           Holes
 }
 
 // bounds is all of a Change but its entries and parts.
@@ -45,7 +46,7 @@ func DecodeChange(data []byte) (*Change, error) {
 	}
 	header := viewHeader{
 		m.Revision, proof.Position(m.First), m.Discontinuities, ladderOf(m.Ladder), m.Ended, m.Broadcast, accessOf(m.Access), convert(m.Withdrawals, withdrawalOf),
-		proof.Position(m.Undated),
+		proof.Position(m.Undated), Holes{m.SoundHoles, m.PictureHoles},
 	}
 	from := Cursor{proof.Position(m.From), uint8(m.FromParts)}
 	change := &Change{bounds{header, proof.Position(m.Oldest), from}, convert(m.Entries, entryOf), convert(m.Parts, partOf)}
@@ -60,7 +61,7 @@ func (ch *Change) Revision() uint64 { return ch.revision }
 
 // Since encodes the view's Change for a receiver that has all that is behind a cursor.
 func (v *View) Since(have Cursor) []byte {
-	header := viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access, v.Withdrawals, v.Undated}
+	header := viewHeader{v.Revision, v.First, v.Discontinuities, v.Ladder, v.Ended, v.Broadcast, v.Access, v.Withdrawals, v.Undated, v.Holes}
 	b := bounds{header, v.oldest(), have.within(v.oldest(), v.End())}
 	change := b.proto()
 	change.Parts = PartsProto(partsFrom(v.Parts, b.from))
@@ -75,6 +76,7 @@ func (b *bounds) proto() *pb.Change {
 		Revision: b.revision, First: uint64(b.first), Discontinuities: b.discontinuities, Ladder: LadderProto(b.ladder),
 		Ended: b.ended, Broadcast: b.broadcast, Oldest: uint64(b.oldest), From: uint64(b.from.Position), FromParts: uint32(b.from.Parts),
 		Access: b.access.proto(), Withdrawals: convert(b.withdrawals, Withdrawal.proto), Undated: uint64(b.undated),
+		SoundHoles: b.holes.Sound, PictureHoles: b.holes.Picture,
 	}
 }
 
@@ -88,7 +90,7 @@ func (ch *Change) next() proof.Position { return ch.from.Position + proof.Positi
 // It reports false if ch omits entries that old lacks. Views share their entries'
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
-	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
+	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Holes: ch.holes, Ladder: ch.ladder, Ended: ch.ended}
 	v.Broadcast, v.Access, v.Withdrawals, v.Undated = ch.broadcast, ch.access, ch.withdrawals, ch.undated
 	kept, parts := ch.added, ch.parts
 	switch {

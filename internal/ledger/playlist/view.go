@@ -34,6 +34,8 @@ type View struct {
 	First proof.Position
 	// Discontinuities counts those before First.
 	Discontinuities uint64
+	// Holes counts those before First, from version 7.
+	Holes Holes
 	// Entries have consecutive positions.
 	Entries []Entry
 	// Removed holds the entries just before First, for players that are still fetching them.

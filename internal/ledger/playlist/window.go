@@ -33,6 +33,7 @@ type entryInfo struct {
 	until              Time
 	durationMs, bytes  uint32
 	discontinuity, gap bool
+	hasPicture         bool
 	source             proof.Hash // zero for a position that was never opened
 }
 
@@ -49,7 +50,7 @@ func (s *window) add(e *Entry, source proof.Hash) {
 	}
 	before := len(s.encoded)
 	s.encoded = appendMessage(s.encoded, &pb.Change{Entries: []*pb.Entry{e.proto()}})
-	s.infos = append(s.infos, entryInfo{e.Until, e.DurationMs, uint32(len(s.encoded) - before), e.Discontinuity, e.Gap(), source})
+	s.infos = append(s.infos, entryInfo{e.Until, e.DurationMs, uint32(len(s.encoded) - before), e.Discontinuity, e.Gap(), e.HasPicture(), source})
 	if s.nextDate = 0; e.Time != 0 {
 		s.nextDate = e.Time + uint64(e.DurationMs)
 	}

@@ -488,8 +488,11 @@ type Change struct {
 	FromParts   uint32        `protobuf:"varint,11,opt,name=from_parts,json=fromParts" json:"from_parts,omitempty"`
 	Withdrawals []*Withdrawal `protobuf:"bytes,12,rep,name=withdrawals" json:"withdrawals,omitempty"`
 	// The positions before this may be overdue. From version 7.
-	Undated uint64  `protobuf:"varint,13,opt,name=undated" json:"undated,omitempty"`
-	Access  *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
+	Undated uint64 `protobuf:"varint,13,opt,name=undated" json:"undated,omitempty"`
+	// Of the entries before `first` that have no discontinuity: the gaps, and all that have no picture. From version 7.
+	SoundHoles   uint64  `protobuf:"varint,14,opt,name=sound_holes,json=soundHoles" json:"sound_holes,omitempty"`
+	PictureHoles uint64  `protobuf:"varint,15,opt,name=picture_holes,json=pictureHoles" json:"picture_holes,omitempty"`
+	Access       *Access `protobuf:"bytes,30,opt,name=access" json:"access,omitempty"`
 	// Only a recorder's feed has it.
 	RecordingLog  *RecordingLog `protobuf:"bytes,31,opt,name=recording_log,json=recordingLog" json:"recording_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -613,6 +616,20 @@ func (x *Change) GetWithdrawals() []*Withdrawal {
 func (x *Change) GetUndated() uint64 {
 	if x != nil {
 		return x.Undated
+	}
+	return 0
+}
+
+func (x *Change) GetSoundHoles() uint64 {
+	if x != nil {
+		return x.SoundHoles
+	}
+	return 0
+}
+
+func (x *Change) GetPictureHoles() uint64 {
+	if x != nil {
+		return x.PictureHoles
 	}
 	return 0
 }
@@ -1058,7 +1075,7 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"creationId\x12\x1b\n" +
 	"\tfirst_own\x18\x04 \x01(\x04R\bfirstOwn\x12\x18\n" +
 	"\adeleted\x18\x05 \x01(\bR\adeleted\x12\x1c\n" +
-	"\trecreated\x18\x06 \x01(\bR\trecreated\"\xd7\x04\n" +
+	"\trecreated\x18\x06 \x01(\bR\trecreated\"\x9d\x05\n" +
 	"\x06Change\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12(\n" +
@@ -1074,7 +1091,10 @@ const file_tombola_playlist_v1_playlist_proto_rawDesc = "" +
 	"\n" +
 	"from_parts\x18\v \x01(\rR\tfromParts\x12A\n" +
 	"\vwithdrawals\x18\f \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\vwithdrawals\x12\x18\n" +
-	"\aundated\x18\r \x01(\x04R\aundated\x123\n" +
+	"\aundated\x18\r \x01(\x04R\aundated\x12\x1f\n" +
+	"\vsound_holes\x18\x0e \x01(\x04R\n" +
+	"soundHoles\x12#\n" +
+	"\rpicture_holes\x18\x0f \x01(\x04R\fpictureHoles\x123\n" +
 	"\x06access\x18\x1e \x01(\v2\x1b.tombola.playlist.v1.AccessR\x06access\x12F\n" +
 	"\rrecording_log\x18\x1f \x01(\v2!.tombola.playlist.v1.RecordingLogR\frecordingLog\"~\n" +
 	"\x0eRecordingOrder\x12&\n" +
