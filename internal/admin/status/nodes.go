@@ -151,7 +151,8 @@ func (s *Summary) findStranded() {
 	for i := range s.Channels {
 		c := &s.Channels[i]
 		if !c.Live {
-			c.stranded = s.endedWithAGateway(c)
+			outlived := c.stoppedAt > 0 && c.stoppedAt+undecided >= c.Next // Its last gateway still answers.
+			c.stranded = !outlived && s.endedWithAGateway(c)
 			continue
 		}
 		troubledWithin := func(ms int64) bool { return c.Trouble != nil && c.Trouble.AgeMs < ms }
@@ -178,7 +179,7 @@ func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 	for i := range s.Channels {
 		c := &s.Channels[i]
 		p := r.Feeds[c.Name]
-		c.StallMs = max(c.StallMs, p.StallMs)
+		c.StallMs, c.stoppedAt = max(c.StallMs, p.StallMs), max(c.stoppedAt, p.Next, r.Stopped[c.Name])
 		if p.PausedMs > 0 {
 			c.pausedAt, c.pulse.PausedMs, c.pulse.PausedIngest = gateway, p.PausedMs, p.PausedIngest
 		}

@@ -83,6 +83,8 @@ type Channel struct {
 	// order is what it buys, and pulse the sum of what the gateways that answered say of it.
 	order order
 	pulse vitals.Pulse
+	// stoppedAt follows its newest position that a gateway which answered has decided, however long ago.
+	stoppedAt proof.Position
 	// stranded says that its newest segments were at a gateway that has failed since.
 	stranded bool
 	// lostMs is how long it has been silent, if its broadcast timed out.

@@ -9,6 +9,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestAChannelThatEndedWithItsGatewayStaysInTroubleWhileThatIsDown(t *testing.T) {
@@ -41,6 +42,18 @@ func TestAChannelThatEndedWithItsGatewayStaysInTroubleWhileThatIsDown(t *testing
 		if c.stranded {
 			require.Contains(t, s.Explain(s.Channels[0], nil)[0].What, "has failed: g2")
 		}
+	}
+}
+
+func TestAChannelWhoseLastGatewayAnswersIsNotLostWithAnother(t *testing.T) {
+	for stoppedAt, want := range map[proof.Position]bool{20: false, 9: true} {
+		a := healthy()
+		a.state.Rules, a.state.Round = &tombolav1.Rules{RoundMs: 1000}, 100_000
+		a.state.GatewaysHeard = map[string]uint64{"g0": a.state.Round, "g1": a.state.Round, "g2": a.state.Round - 3600}
+		a.playlist = playlist.Summary{Channel: "news", Next: 20, First: 20, LostMs: 3_600_000}
+		a.reports["g1"].Stopped = map[string]proof.Position{"news": stoppedAt}
+		delete(a.reports, "g2")
+		require.Equal(t, want, a.summary().Channels[0].Condition == stranded, stoppedAt)
 	}
 }
 

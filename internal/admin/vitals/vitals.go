@@ -40,6 +40,8 @@ type Report struct {
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
 	// Feeds has the channels that had a segment decided here in the last minute.
 	Feeds map[string]Pulse `json:"feeds,omitempty"`
+	// Stopped has the other channels that had one in the last day, each with the position after its newest.
+	Stopped map[string]proof.Position `json:"stopped,omitempty"`
 	// Unspent has the part of each account's escrow that is in this gateway's books, and in no ticket.
 	Unspent map[string]uint64 `json:"unspent,omitempty"`
 	// Ingests has the ingest processes that have lately checked in here.

@@ -108,10 +108,17 @@ type Channels struct {
 
 	mu       sync.Mutex
 	channels map[string]*channel
+	// newest outlasts those, for keptFor.
+	newest map[string]newestSegment
 	// incidents has every channel's, oldest first.
 	incidents list.List
 	swept     time.Time
 	pauses    pauses
+}
+
+type newestSegment struct {
+	position proof.Position
+	decided  time.Time
 }
 
 // Note takes a decision.
@@ -146,6 +153,7 @@ func (c *Channels) keep(s *segment, source *fleet.Source) bool {
 		ch = new(channel)
 		c.channels[s.channel] = ch
 	}
+	c.newest[s.channel] = newestSegment{max(s.position, c.newest[s.channel].position), s.Decided}
 	ch.keyframes.note(&source.Source, source.Expect.Info.Video.Units)
 	s.keyframeInterval = ch.keyframes.interval
 	var last *segment
@@ -186,11 +194,12 @@ func (c *Channels) sweep(now time.Time) {
 		return
 	}
 	if c.swept = now; c.channels == nil {
-		c.channels = map[string]*channel{}
+		c.channels, c.newest = map[string]*channel{}, map[string]newestSegment{}
 	}
 	for c.incidents.Len() > 0 && now.Sub(c.oldest().Decided) > keptFor {
 		c.dropOldest(c.oldest().channel)
 	}
+	maps.DeleteFunc(c.newest, func(_ string, n newestSegment) bool { return now.Sub(n.decided) > keptFor })
 	maps.DeleteFunc(c.channels, func(_ string, ch *channel) bool {
 		ch.recent = since(ch.recent, now.Add(-knownFor))
 		return len(ch.recent)+len(ch.incidents) == 0

@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -62,6 +63,18 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 		}
 		if p.StallMs = c.stallMs(name, timeline(recent, now), paused, now); p.Next > 0 {
 			report.Feeds[name] = p
+		}
+	}
+	c.describeStopped(report)
+}
+
+func (c *Channels) describeStopped(report *vitals.Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	report.Stopped = map[string]proof.Position{}
+	for name, newest := range c.newest {
+		if _, recent := report.Feeds[name]; !recent {
+			report.Stopped[name] = newest.position + 1
 		}
 	}
 }

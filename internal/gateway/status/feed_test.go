@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -70,4 +71,18 @@ func TestAChannelThatHasGoneIsForgotten(t *testing.T) {
 	other.Source.Source.Channel = "sport"
 	channels.Note(other)
 	require.Equal(t, []string{"sport"}, slices.Collect(maps.Keys(channels.channels)))
+}
+
+func TestAGatewaySaysForADayWhereAChannelStopped(t *testing.T) {
+	const hour = 3_600_000
+	for later, want := range map[int]map[string]proof.Position{1000: {}, hour: {"news": 8}, 25 * hour: {}} {
+		var channels Channels
+		channels.Note(decision(7, 0, 50, 50, 60, 70))
+		other := decision(0, later, later, later, later, later)
+		other.Source.Source.Channel = "sport"
+		channels.Note(other)
+		var report vitals.Report
+		channels.describeAll(&report, at(later))
+		require.Equal(t, want, report.Stopped)
+	}
 }
