@@ -118,6 +118,7 @@ func TestWhateverIsCutMakesAnMP4WithEveryFrameOnTime(t *testing.T) {
 			e := quirkyEncoder{random, all[random.IntN(len(all))], random.IntN(2) == 0, random.IntN(4) == 0, random.IntN(8) == 0}
 			var file mp4.File
 			var pictures, sounds []cue
+			var recorded recordedFilm
 			timeline := 0
 			for n := range 4 {
 				for i, seg := range e.broadcast(t, n > 0).segments {
@@ -125,6 +126,7 @@ func TestWhateverIsCutMakesAnMP4WithEveryFrameOnTime(t *testing.T) {
 					if require.NoError(t, file.Add(data, afterBreak)); afterBreak {
 						timeline++
 					}
+					recorded.add(data, afterBreak)
 					info, _ := mpegts.Scan(data)
 					for _, f := range info.Video.Frames() {
 						pictures = append(pictures, cue{numberOf(f), timeline, f.PTS.Sub(0)})
@@ -136,6 +138,7 @@ func TestWhateverIsCutMakesAnMP4WithEveryFrameOnTime(t *testing.T) {
 			}
 			pieces, err := file.Finish()
 			require.NoError(t, err)
+			require.True(t, bytes.Equal(slices.Concat(pieces...), recorded.clip(t)), "a clip of its recording has another MP4")
 			shown, heard := playMP4(t, slices.Concat(pieces...))
 			offsets := map[int]int64{}
 			requireOnTime(t, "picture", pictures, shown, offsets, 0)
