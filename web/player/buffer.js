@@ -11,6 +11,8 @@ import { tracksOf } from "./tracks.js";
 
 /** A viewer can go back this many seconds. */
 const keptSeconds = 30;
+/** A picture that is more seconds than this ahead of the video's time is from before a seek. */
+const mostShownAhead = 0.3;
 
 /** @typedef {Segment & {number: number, timeline: number}} Held `timeline` counts the discontinuities so far */
 
@@ -65,6 +67,8 @@ export class MediaBuffer {
   #changed = false;
   #closed = false;
   #fatal = false;
+  /** The time of the picture on screen. */
+  #shown = 0;
 
   /**
    * @param {HTMLVideoElement} video
@@ -86,6 +90,20 @@ export class MediaBuffer {
     });
     this.#hls.loadSource("https://buffer.invalid/verified.m3u8");
     this.#hls.attachMedia(video);
+    this.#followPictures();
+  }
+
+  #followPictures() {
+    this.#video.requestVideoFrameCallback?.((_, { mediaTime }) => {
+      this.#shown = mediaTime;
+      if (this.#hls.media) this.#followPictures();
+    });
+  }
+
+  /** Seeks by a tiny step. A browser that runs out of sound shows the pictures that it has, so those may be ahead of its time. */
+  nudge() {
+    const ahead = this.#shown - this.#video.currentTime;
+    this.#video.currentTime += 0.001 + (ahead > 0 && ahead < mostShownAhead ? ahead : 0);
   }
 
   get hasPicture() {

@@ -379,7 +379,7 @@ export class Player {
       this.#dropBuffer();
     } else if (stuckMs > nudgeAfterMs && !this.#nudged && video.readyState === video.HAVE_CURRENT_DATA) {
       this.#nudged = true;
-      video.currentTime += 0.001;
+      this.#buffer.nudge();
     }
   }
 
