@@ -13,9 +13,10 @@ import (
 const (
 	// UsualPartTarget is in ticks. It suits a steady stream of 12, 15 or 18 frames a second, and from 23.
 	UsualPartTarget = 360 * mpegts.TicksPerMs
-	// At 20 frames a second, parts last FirstPartAt20 and 300 ms, and the usual target is too long for the second kind.
-	// Playlists know that rate by a segment's first part.
-	FirstPartAt20, PartTargetAt20 = 350 * mpegts.TicksPerMs, 352 * mpegts.TicksPerMs
+	// PartTargetAt20 is for 20 frames a second. Parts then last 350 and 300 ms, and the usual target is too long for the second kind.
+	PartTargetAt20 = 352 * mpegts.TicksPerMs
+	// FirstPartAt20 is how playlists know that rate.
+	FirstPartAt20 = 350 * mpegts.TicksPerMs
 	// Under leastFittedRate frames in 1,000 s, parts keep their true durations.
 	leastFittedRate = 5000
 	// AudioPartTarget is longer, since sound is cut where the picture is, to a frame of its own.
