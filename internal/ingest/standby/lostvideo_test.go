@@ -44,6 +44,14 @@ func TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo(t *testing.T) {
 	}
 }
 
+func TestAFailoverFromASilentRelayThatLagsLosesNoVideo(t *testing.T) {
+	lagging := relay(segmentLength)
+	lagging.latency = 4 * time.Second
+	if !knownbug.Fails(t, videoWasLost) {
+		require.Zero(t, lostAfter(t, lagging, func(e *encoder) { e.silent.Store(true) }), videoWasLost)
+	}
+}
+
 func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
 	if knownbug.Fails(t, videoWasLost) {
 		return

@@ -22,7 +22,7 @@ So a primary that comes over 6 s before a living relay's next burst loses the vi
 **What is left.** A relay's process holds the last segment of each burst until the next burst shows where that ends. If it dies just before then, that video is 2 s old. It shows as dead 1.75 s later, and the backup's segment that begins the missing video may have ended 2 s earlier still.
 At 5.75 s that has no time to be listed. 2 of 80 such stories lost video, 70 ms at most. A shorter wait would replace primaries that are only moving between gateways.
 
-Likewise, a silent relay that was over 2 s behind its source loses the difference. One of 24 failovers of real relays lost 11 frames, probably so, on a busy machine.
+Likewise, a silent relay that was over 2 s behind its source can lose the difference. Two of 12 real relays that froze lost 6 and 11 frames, probably so, on a busy machine. `TestAFailoverFromASilentRelayThatLagsLosesNoVideo` is marked.
 
 A tester showed more: with two relays whose bursts are 6 s apart, a silent primary lost 4 to 10 s. Its silence is no failure before its next burst is due, and by then the backup's burst can be 6 s old.
 With a wait of 3 s, two healthy relays replaced each other again and again in the simulation, much as [a tester had also reported](backup-in-bursts-never-goes-on-air.md). It is [the uploader's dilemma](failover-from-a-dead-uploader-loses-video.md).
