@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file has what only an ingest process needs of a Sender. It signs nothing, and asks the gateways questions.
@@ -56,6 +57,9 @@ func (s *Sender) MoveTo(base string) {
 
 // Forward is Stream for an encoder's segment. authorization is the value of that header.
 func (s *Sender) Forward(ctx context.Context, seg ingest.Segment, authorization string) (ingest.Result, error) {
+	if seg.Overdue > 0 { // Its broadcast may have skipped positions, which were never sent.
+		s.unanswered.Sent(&proof.Source{Broadcast: seg.Header.Broadcast, Position: seg.Overdue - 1}, time.Now().Add(-deadlines.Gap))
+	}
 	got, err := s.stream(ctx, seg.Header, seg.Stream, seg.Opened, []string{authorization})
 	return got.result(), err
 }
