@@ -132,6 +132,7 @@ func TestWhatAStoreThatComesBackOlderLacksBecomesGaps(t *testing.T) {
 				require.Empty(t, unseen)
 				require.NotEmpty(t, lost)
 				require.Less(t, slices.Max(lost), listedByThen)
+				require.InDelta(t, w.Date(), w.recordings("a")[0].Started, float64(time.Hour.Milliseconds()))
 			})
 		})
 	}
@@ -151,5 +152,33 @@ func TestARecordingThatAnOlderStoreHasOpenEndsThoughTheNextHasBegun(t *testing.T
 		lost, unseen := w.audit("a")
 		require.Empty(t, unseen)
 		require.Subset(t, lost, []proof.Position{15, 17})
+	})
+}
+
+func TestARecordingThatOpensWithLostSegmentsHasItsDate(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		w.nodes[0].kill()
+		w.broadcast("a", 2*time.Minute)
+		w.nodes[0].start()
+		time.Sleep(75 * time.Second)
+		require.InDelta(t, w.Date(), w.recordings("a")[0].Started, float64(time.Hour.Milliseconds()))
+	})
+}
+
+func TestAnOlderStoreThatLacksTwoRecordingsGetsAllTheirGaps(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w *world) {
+		w.broadcast("a", 16*time.Second)
+		restore := w.backUpStore()
+		for range 2 {
+			w.broadcast("a", 16*time.Second)
+			w.requireWhole("a")
+		}
+		w.during(time.Minute, func() {
+			time.Sleep(30 * time.Second)
+			restore()
+		})
+		time.Sleep(2 * time.Minute)
+		lost, _ := w.audit("a")
+		require.Subset(t, lost, []proof.Position{15, 23})
 	})
 }

@@ -54,7 +54,7 @@ func (r *Recorder) adopt(ctx context.Context, ref recording.Ref) error {
 	r.mu.Unlock()
 	newest, err := r.Store.Newest(ctx, ref.Channel)
 	if number, _ := newest.Numbers(); number > ref.Number {
-		return r.endOvertaken(ctx, c, tip)
+		return r.endOvertaken(ctx, c, tip, number)
 	}
 	return err
 }
@@ -72,13 +72,19 @@ func (r *Recorder) reopen(ref recording.Ref) {
 }
 
 // endOvertaken ends a recording that the store has open, though its channel has a later one. What lies between them is lost.
-func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.Tip) error {
+func (r *Recorder) endOvertaken(ctx context.Context, c *channel, tip recording.Tip, newest uint32) error {
 	until := tip.Next.Next()
-	next, err := r.Store.Head(ctx, recording.Ref{Channel: c.Channel, Number: tip.Ref.Number + 1})
-	if err != nil && !errors.Is(err, recording.ErrNotFound) {
-		return err
-	} else if err == nil && !next.Deleted {
-		until = next.First()
+	for number := tip.Ref.Number + 1; number <= newest; number++ {
+		next, err := r.Store.Head(ctx, recording.Ref{Channel: c.Channel, Number: number})
+		if errors.Is(err, recording.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if !next.Deleted {
+			until = next.First()
+		}
+		break
 	}
 	v, err := r.awaitView(ctx, c)
 	if err != nil {

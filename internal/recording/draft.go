@@ -58,7 +58,9 @@ func (d *Draft) Add(e Entry, listed playlist.Time, blobs map[proof.Hash][]byte) 
 	if e.Discontinuity {
 		h.Discontinuities++
 	}
-	h.Started, h.Ended = cmp.Or(h.Started, e.Listing.Time), e.Listing.Time+uint64(e.DurationMs)
+	if e.Listing.Time != 0 { // Opening gaps have no date.
+		h.Started, h.Ended = cmp.Or(h.Started, e.Listing.Time), e.Listing.Time+uint64(e.DurationMs)
+	}
 	h.DurationMs += uint64(e.DurationMs)
 	h.Next, h.LastListed = e.Next(), listed
 	d.entries = append(d.entries, e)

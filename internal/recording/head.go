@@ -66,8 +66,8 @@ func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ erro
 		if newest.Head == nil {
 			newest = tip
 		}
-		// After one that is unreadable, the channel goes on from where it had come to before.
-		if newest.Next, newest.LastListed = tip.Next, tip.LastListed; !tip.Unreadable() {
+		// After one that has lost its place, the channel goes on from where it had come to before.
+		if newest.Next, newest.LastListed = tip.Next, tip.LastListed; !tip.Unreadable() || tip.Next != (Cursor{}) {
 			break
 		}
 	}
@@ -100,6 +100,9 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 	if newest == 0 {
 		return Tip{}, errNoPack
 	}
+	if damaged && sound.Manifest.Ready { // Only a withdrawal or a deletion can have followed, so none of it may be served.
+		sound.Head = &Head{Ref: ref, Deleted: true, Next: sound.Next, LastListed: sound.LastListed, Written: sound.Written}
+	}
 	sound.Pack, sound.Damaged = newest, damaged
 	return sound, nil
 }
@@ -119,7 +122,7 @@ func (s *Store) isOrphan(ctx context.Context, head *Head, pack listedPack) (bool
 func (h *Head) BeforeFirstEntry() *Head {
 	return &Head{
 		Ref: h.Ref, Manifest: proof.Manifest{ID: h.Manifest.ID, Channel: h.Manifest.Channel}, Private: h.Private, Ladder: h.Ladder, Tracks: h.Tracks,
-		Next: h.First(), LastListed: h.LastListed, Written: h.Written,
+		Totals: Totals{Ended: h.Started}, Next: h.First(), LastListed: h.LastListed, Written: h.Written,
 	}
 }
 

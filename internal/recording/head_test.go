@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // cutPack leaves that many bytes of one of the first recording's.
@@ -71,4 +73,28 @@ func TestNoFlippedBitInAPackChangesItsHead(t *testing.T) {
 		require.NoError(t, err, "bit %d", bit)
 		require.Contains(t, []*recording.Head{sound, before}, head, "bit %d", bit)
 	}
+}
+
+// afterADamagedWithdrawal reports whether a recording whose last pack withdrew a rendition has it again.
+func afterADamagedWithdrawal(t *testing.T, ready bool) (isBack bool) {
+	store, tip := storeWith(t, 1)
+	pack := nextPack(tip, 1, ready)
+	require.NoError(t, store.Write(t.Context(), pack))
+	require.NoError(t, store.Write(t.Context(), pack.Withdrawing([]proof.Withdrawn{{Rendition: "360p"}}).SignAlone(network.Key(), recorder)))
+	cutPack(t, store, 3, 100)
+	tip, err := store.Newest(t.Context(), first.Channel)
+	require.NoError(t, err)
+	require.Equal(t, pack.Next, tip.Next)
+	return !tip.Deleted && !tip.Manifest.IsWithdrawn(0, "360p")
+}
+
+func TestADamagedPackBringsNoWithdrawnVideoBack(t *testing.T) {
+	require.False(t, afterADamagedWithdrawal(t, true))
+}
+
+func TestALiveRecordingsDamagedPackBringsNoWithdrawnVideoBack(t *testing.T) {
+	if knownbug.Fails(t, "the video is back") {
+		return
+	}
+	require.False(t, afterADamagedWithdrawal(t, false), "the video is back")
 }

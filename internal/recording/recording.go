@@ -181,7 +181,7 @@ type Head struct {
 // Closed reports whether the channel's next entry belongs to another recording.
 func (h *Head) Closed() bool { return h.Manifest.Ready || h.Deleted }
 
-// Unreadable reports whether all of the recording's packs are damaged. It then counts as deleted, though they are still there.
+// Unreadable reports whether damage has left no head that may be served. The recording then counts as deleted, though its packs are there.
 func (h *Head) Unreadable() bool { return h.Damaged && h.Manifest.ID == "" }
 
 // PageAtHand returns one of the newest pages if the head was made in this process, and otherwise nil.

@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -31,13 +32,15 @@ type Summary struct {
 }
 
 func summarize(head *recording.Head) Summary {
+	ended := cmp.Or(head.Ended, head.Written) // Lost segments have no dates.
+	started := cmp.Or(head.Started, ended-head.DurationMs)
 	s := Summary{
 		ID: head.Manifest.ID, Channel: head.Ref.Channel.Name, Account: head.Ref.Channel.Account, State: "live",
-		StartedAt: time.UnixMilli(int64(head.Started)).UTC(), Seconds: float64(head.DurationMs) / 1000, Bytes: head.Bytes, Renditions: []string{},
+		StartedAt: time.UnixMilli(int64(started)).UTC(), Seconds: float64(head.DurationMs) / 1000, Bytes: head.Bytes, Renditions: []string{},
 		Segments: head.Manifest.Entries, Gaps: head.ListedGaps + head.LostGaps, LostSegments: head.LostGaps, Private: head.Private,
 	}
 	if head.Manifest.Ready {
-		s.State, s.EndedAt = "ready", time.UnixMilli(int64(head.Ended)).UTC()
+		s.State, s.EndedAt = "ready", time.UnixMilli(int64(ended)).UTC()
 	}
 	for _, rung := range head.Ladder {
 		s.Renditions = append(s.Renditions, rung.Name)

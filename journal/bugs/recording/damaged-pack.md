@@ -8,7 +8,7 @@
 
 **Tests.** `TestAChannelIsRecordedPastADamagedPack`, `TestWhatALiveRecordingsDamagedPackHeldBecomesGaps`, `TestARecordingWhoseLastPackIsDamagedBecomesReadyAgain`, `TestARecordingIsContinuedFromItsLastPackThatReads`, `TestADamagedRecordingHidesNoOtherAndIsErasedOnlyWhenDue`.
 
-**Cost.** `recording.ready` may come twice. All of the pack's segments are given up, though most of their bytes may be sound. A withdrawal that only that pack held is lost, if the ledger has forgotten it.
+**Cost.** `recording.ready` may come twice. All of the pack's segments are given up, though most of their bytes may be sound.
 
 ## A flipped bit
 
@@ -16,3 +16,10 @@ The first fix noticed only a head that did not decode. A second tester flipped s
 
 A head now begins with a checksum, in a field that the last release skips. `TestNoFlippedBitInAPackChangesItsHead` flips each bit of a pack in turn.
 A head that an earlier release wrote has none. There, only a flipped format and a false mark of deletion are noticed.
+
+## Withdrawn video came back
+
+That tester also cut the pack that held a clip's withdrawal. The clip went back to the head before it, and served refuted video. My fix had caused that.
+Only a withdrawal or a deletion can follow a ready head, so such a recording is no longer served or listed, until staff put the pack back (`TestADamagedPackBringsNoWithdrawnVideoBack`).
+
+It is still open for a live recording, if the pack is damaged before the next repeats its withdrawal (`TestALiveRecordingsDamagedPackBringsNoWithdrawnVideoBack`, marked as failing). A recorder that goes back should apply the ledger's withdrawals again. That was not tried.

@@ -10,3 +10,5 @@ There were two more of the kind. A copy from before a recording began lost it wi
 **Tests.** `TestWhatAStoreThatComesBackOlderLacksBecomesGaps`, `TestARecordingThatAnOlderStoreHasOpenEndsThoughTheNextHasBegun`.
 
 **Cost.** No more requests. A recording that began after the copy, and ended over two minutes before the swap, is in no recorder's memory, and is simply not there.
+
+**What a second tester found.** A recording that opened with lost gaps was dated 1970, since each undated entry ran on from the last (`TestARecordingThatOpensWithLostSegmentsHasItsDate`). And one that the sweep ended got a single gap if the next was gone too (`TestAnOlderStoreThatLacksTwoRecordingsGetsAllTheirGaps`). Both are fixed.
