@@ -109,7 +109,7 @@ func (c Client) findRecording(ctx context.Context, account string, name *library
 // DeleteRecording deletes one for good. If it is live, the broadcast goes on in a new one.
 func (c Client) DeleteRecording(ctx context.Context, account, id string) error {
 	_, name, err := c.Recording(ctx, account, id)
-	if err != nil {
+	if err != nil && !errors.Is(err, recording.ErrDamaged) {
 		return err
 	}
 	return c.Recorded.Delete(ctx, name)

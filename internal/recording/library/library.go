@@ -126,7 +126,7 @@ func (l *Library) head(ctx context.Context, channel recording.Channel, id string
 	switch {
 	case err != nil || isVisible(head):
 		return head, err
-	case head.Damaged && !head.Deleted:
+	case head.Damaged:
 		return nil, ErrDamaged
 	}
 	return nil, recording.ErrNotFound

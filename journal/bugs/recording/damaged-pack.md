@@ -4,7 +4,7 @@
 
 **Cause.** A recording's whole state is the head in its newest pack, and every write, list and deletion began by reading that.
 
-**Fix.** The recording [goes on from its last pack that reads](../../decisions/recording/lost-packs.md), and its owner ends it again, with gaps for what the damaged pack held. One with no such pack is left out of lists. Either is erased only by its owner, by retention or with its channel. A damaged clip answers 500.
+**Fix.** The recording [goes on from its last pack that reads](../../decisions/recording/lost-packs.md), and its owner ends it again, with gaps for what the damaged pack held. One with no such pack is left out of lists. Either is erased only by its owner, by retention or with its channel. A damaged clip answers 500, and at first that kept its owner from deleting it (`TestItsOwnerCanDeleteADamagedRecording`).
 
 **Tests.** `TestAChannelIsRecordedPastADamagedPack`, `TestWhatALiveRecordingsDamagedPackHeldBecomesGaps`, `TestARecordingWhoseLastPackIsDamagedBecomesReadyAgain`, `TestARecordingIsContinuedFromItsLastPackThatReads`, `TestADamagedRecordingHidesNoOtherAndIsErasedOnlyWhenDue`.
 
