@@ -1,6 +1,6 @@
 # A full ledger's recovery from an outage
 
-**Not mended.** Eight changes were built, and none is in the product. This follows [a ledger for a hundred gateways](many-gateways.md).
+**Mended in a model, and only in part on real processes.** Eight changes were built first, and real runs could not judge them. [A model](#a-second-attempt-with-a-model) then chose four that are in the product. This follows [a ledger for a hundred gateways](many-gateways.md).
 
 ## The problem
 
@@ -84,7 +84,7 @@ At full size, on 32 cores, each pair in turn on one host:
 
 The first of those builds also broke P9, 9 times with no squeeze, and 229 times on a host that took much of its CPU. There it never recovered.
 
-## Why none is in the product
+## Why none was kept then
 
 No change showed a gain alone. The best set about halved the loss in the smaller copy (medians of 343 and 741), but still missed 10 s in six of eight runs, and was far worse in its one pair at full size.
 P7 also broke in two runs with patience and probe, and in none of nine without changes: cheats that were found 2 s into the squeeze were not banned 14 s later. That was not traced. Nor was P10, where a rendition was bought twice.
@@ -93,8 +93,69 @@ I took the first three runs of that set for proof. The next pair was 833 against
 
 [The best set](recovery-from-overload.patch) has its tests. [All eight](recovery-from-overload.all-eight.patch) is the earlier whole.
 
+## A second attempt, with a model
+
+`TestABusyLedgerIsWholeSoonAfterAnOutage` runs the real playlist server, machines, links, notes and backlog on a simulated clock, with 200 channels on 2 to 12 gateways. One CPU pays for each command and each byte, and is sized to be 85% busy in calm.
+It stops, or has a thirtieth of its speed, for 3 to 20 s. The pipeline's calls are copied by hand. It has no Raft, workers or cheats, and a batch saves nothing.
+
+It failed first. Unchanged code missed 10 s in 8 of 8 seeds at 85%, and lost nine in ten segments until the run's end. At 60% it missed in one, and at 30% it lost nothing.
+
+| | Change |
+|---|---|
+| Expiry | An offer lives for twice the last answer's time |
+| Progress | As above |
+| Copies | A gateway keeps its playlists through an outage |
+| Probe | A leader that is heard keeps its watches, and only its answer ends an outage |
+| Opens | As above, but only while answers are slow |
+| Live first | While answers are slow, live segments pass the backlog, which waits |
+
+| Changes | Seeds that miss 10 s | Mean lost after the outage, of about 2,200 | The last loss, s |
+|---|---|---|---|
+| None | 8 of 8 | 1,985 | 22 |
+| The first five | 0 of 8 | 18 | 4.1 |
+| Those, less expiry | **12 of 12** | 2,020 | 22 |
+| Less progress | 2 of 12 | 25 | 16.5 |
+| Less copies | 0 of 12 | 107 | 4.5 |
+| Less probe | 0 of 12 | 25 | 3.1 |
+| Less opens | 0 of 12 | 27 | 3.3 |
+| Less copies and probe | 0 of 12 | 208 | 7.8 |
+| All six | 0 of 8 | 106 | 1.9 |
+| **The first four, with copies kept for 10 s** | **0 of 100 fresh ones** | 90 | 9.5 |
+
+So the loop that matters is that of stale offers, which real runs had ranked worst of all. Opens gain nothing, and would let a gap be late.
+A copy is dropped after 10 s unread, as ever, since a deleted channel's name can be used again after 15 s with its revisions begun anew. It is also dropped if the ledger names no restore epoch, or its term has fallen.
+
+The plan had been a window of commands in flight that halves while answers are slow. I did not build it. It would throttle a ledger whose disk or distance is slow, and shrink the batches of one that is full.
+The plan also held that no pace could meet 10 s, since the backlog takes 29 s to clear. But a segment that is late is still whole.
+
+### On real processes
+
+The smaller copy again, on seven cores of a busy machine, with a squeeze of 14 s. A ledger uses all that it is given, so "85% busy" is a guess: with 0.40 of a core it was near its limit in calm, and 0.45 is a tenth more.
+About 3,400 of the 12,000 segments are lost to the squeeze itself. A star marks a run that was seconds behind before the squeeze.
+
+| The ledger's cores | Build | Incomplete | Of those, from 10 s after |
+|---|---|---|---|
+| 0.55 | Before | 3,449 | 0 |
+| 0.45 | Before | 4,833; 5,580* | 443; 143* |
+| 0.45 | After | 4,414; 3,759; 3,914 | 90; 207; 139 |
+| 0.40 | Before | 4,527; 5,600* | 126; 255* |
+| 0.40 | After | 3,746; 3,954; 4,905 | 0; 17; 288 |
+| 0.40 | After, with [live first](recovery-from-overload.live-first.patch) | 5,336; 4,950 | 429; 61 |
+
+Fewer segments are probably lost, but **five of six runs still miss 10 s**, mostly by renditions and not by gaps. Their audits were clean. Both runs with live first broke P10, and one unchanged run broke P7 and P9 during the squeeze. Those were not traced.
+In the one run whose logs I read, leaders changed for 7 s after the squeeze, and again at 14 s and 21 s. The model has no elections.
+
+With no cheats, and all five nodes paused for 14 s in place of the squeeze, on 0.45 of a core:
+
+| Build | Incomplete, of 10,500 | Of those, from 10 s after | The last gap, s after |
+|---|---|---|---|
+| Before | 5,740*; 3,404; 5,386 | 429*; 0; 182 | 18*; none; 16 |
+| After | 3,390; 4,781*; 3,880 | 0; 1*; 2 | 2; 2*; 2 |
+
+Those last three segments lacked a rendition. The first unchanged run broke P9 once, by a fetch that timed out during the pause.
+
 ## What to try next
 
-- Keep a gateway's playlists through an outage, so that a new watch brings only what is new.
+- Put Raft in the model, and then try patience again.
 - Hold back evidence, disputes and workers' handshakes while commits are slow. With HTTP/2, they are all of the 49 ms that recovery adds.
 - Compare at least five pairs at full size. Two runs of unchanged code differ by more than most of these changes could gain.

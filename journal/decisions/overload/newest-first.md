@@ -38,7 +38,7 @@ The machine was busy, and the capacity itself moved by up to a half within a run
 | One channel's segments, with one uploader | 92% | 78%; 118% | 0 | 0; 0 |
 | Playlists, on connections that they keep | 0% | 86%; 86% | Not read | **10; 11** |
 
-The door took 17% of the gateway's CPU in the second row, half of it for callers who got nothing.
+In the last row's run before, a fault of my script had left only two channels on air. The door took 17% of the gateway's CPU in the second row, half of it for callers who got nothing.
 
 ## What is left, and what failed
 
@@ -50,4 +50,4 @@ With the viewers' own machine short of CPU too, two runs answered 25% and 35%.
 | No round begins while the door is still sorting | 78% | 11 |
 | [No round begins while over 256 wait in the kernel](newest-first.yield.patch), for up to 100 ms | 49% | 17 |
 
-I had guessed that the door's goroutine was starved by the others. Its stacks showed it running, and a viewer who gets no answer only dials once more. No order helps once dials alone need all of the CPU. Only a port of their own would keep senders out of that queue.
+I had guessed that the door's goroutine was starved by the others. Its stacks showed it running, and a viewer who gets no answer only dials once more. No order helps once dials alone need all of the CPU. Only a port of their own would keep senders out of that queue. `TestASenderCanConnectThoughViewersDialFasterThanTheGatewayAccepts` is marked.

@@ -96,6 +96,31 @@ That machine was about 80% busy in calm. [The slower case](back-after-a-shortage
 It was on main for half an hour, and was taken out. To a viewer, a refused segment is as lost as a gap. In three kinds of shortage it lost as many segments, 37% more and 46% more, and it made refusals of squeezes that had cost nothing.
 Its best case was not measured: one starved gateway among healthy ones, where a refused channel only moves. [Another rule](../gateways/slowed-gateway.md) covers that. A next try should cut early only when another gateway has room.
 
+## A second attempt
+
+To cut early only when another gateway has room adds little: [a slow gateway already moves its publishers](../gateways/slowed-gateway.md) after 300 ms.
+So I tried [a rule for deep shortages alone](starved-gateway.swamped.patch). Once the delay is 2.5 s and grows faster than the clock, the gateway keeps only 120 channels. Up to half come back once the backlog has shrunk. Less cannot do: at a fifth of the CPU, what is under way then adds about 3 s more.
+
+In the model it passes the marked test. Each cell has the worst mean wait, and the segments that were refused.
+
+| Channels, and the CPU that is left | Before | After |
+|---|---|---|
+| 900, a half for 30 s | 3.9 s, 6,585 | The same |
+| 800, a third | 7.0 s, 7,198 | 3.5 s, 7,656 |
+| 900, a fifth | 21 s, 10,981 | **4.9 s**, 11,285 |
+| 900, a tenth | 56 s, 12,312 | 12 s, 12,524 |
+| 800, a third for only 3 s | 4.2 s, 0 | 3.5 s, **1,051** |
+
+**On real processes it failed.** Two gateways and all else were cut from five cores to one for 14 s. Each cell is one run.
+
+| Channels | Gaps: before | After | Refused: before | After |
+|---|---|---|---|---|
+| 1,000 | 2,839 | 3,118 | 7,063 | 5,203 |
+| 760 | 2,481 | 3,168 | 3,297 | 2,860 |
+
+With either build, nearly every admitted segment of the first 6 s was a gap. The ledger and the workers starve too, which the model leaves out, and I did not check that the rule fired. The first run with it also broke P10 once, by work that began 7.6 s after its segment's ingest.
+It would have taken the mark off the test and mended nothing, so it is not in the product.
+
 ## Open
 
 Segments of the first seconds of a shortage still become gaps. `TestAGatewayThatLosesMostOfItsCPUMakesNoGaps` is marked. Giving up the segments of channels that have just been sent away might save the others'.

@@ -115,6 +115,8 @@ Each cell has the gaps, the trimmed and the late among about 2,000 segments, as 
 
 With 30 gateways an honest fleet had 5 gaps without ceilings, and 7 with them, each in five of six seeds. So the "9 and 4" above were mostly chance.
 
+Ceilings had also been suspected of a fall from 100% to 94% in the admitted channels that stay whole in `overload`. At an eighth of its size, one real run with today's rules and one with no ceilings, side by side, both kept 100% and made no gap. The full size was not run.
+
 ## Open
 
 A large honest worker that is starved still costs three times the renditions that it did without ceilings, in place of its gaps. It looks like a boaster until it is loaded again.
