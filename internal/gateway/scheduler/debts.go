@@ -97,10 +97,9 @@ func (p *payroll) coverDebts(recallable []*task) {
 }
 
 // payDebts needs no link, since the ledger pays a winner unasked.
-// A gateway that stops cannot wait for the ledger's answers.
-func (p *payroll) payDebts(stopping bool) {
+func (p *payroll) payDebts() {
 	p.debts = slices.DeleteFunc(p.debts, func(d *debt) bool {
-		over := d.needs > 0 && p.now.Sub(d.since) > debtFor || p.payDebt(d, stopping)
+		over := d.needs > 0 && p.now.Sub(d.since) > debtFor || p.payDebt(d)
 		if over {
 			d.worker.debts--
 		}
@@ -108,7 +107,7 @@ func (p *payroll) payDebts(stopping bool) {
 	})
 }
 
-func (p *payroll) payDebt(d *debt, stopping bool) bool {
+func (p *payroll) payDebt(d *debt) bool {
 	w := d.worker
 	if w.onTime < d.needs {
 		return false
@@ -118,7 +117,7 @@ func (p *payroll) payDebt(d *debt, stopping bool) bool {
 		return true
 	}
 	w.onTime, d.needs = w.onTime-d.needs, 0 // It is earned for good.
-	if pending && !stopping {
+	if pending {
 		p.payer.Keep(d.Debt, d.bill.charge)
 		return false
 	}

@@ -59,6 +59,9 @@ func TestAnEarnedDebtIsPaidOrKeptAtOnceAndNeverLapses(t *testing.T) {
 		w.Tick()
 		if obstacle != "none" {
 			require.Len(t, keeper.kept, 1, obstacle)
+			w.VoidUnsettled()
+			require.Zero(t, w.standing(from), "a gateway that stops may never send the first ticket's void")
+			require.True(t, w.Unsettled(), obstacle)
 			w.payroll.debts[0].since = w.now.Add(-2 * debtFor)
 			w.run(2 * time.Second)
 			w.noBooks, w.voidsPending = false, false

@@ -168,7 +168,7 @@ func (s *Scheduler) Tick() {
 		}
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(seg *Segment) bool { return seg.stage >= done })
-	s.payroll.payDebts(false)
+	s.payroll.payDebts()
 	if now.Sub(s.sweptAt) >= time.Second {
 		s.sweptAt = now
 		s.sweep()

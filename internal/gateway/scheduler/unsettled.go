@@ -2,17 +2,20 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-// Unsettled reports whether a ticket still depends on a worker's answer.
-func (s *Scheduler) Unsettled() bool { return s.firstUnsettled() != math.MaxUint64 }
+// Unsettled reports whether a ticket still depends on a worker's answer, or an earned debt on the ledger's.
+func (s *Scheduler) Unsettled() bool {
+	return s.firstUnsettled() != math.MaxUint64 || slices.ContainsFunc(s.payroll.debts, func(d *debt) bool { return d.needs == 0 })
+}
 
 // VoidUnsettled is for a gateway that stops, and will hear no more answers.
 func (s *Scheduler) VoidUnsettled() {
-	s.payroll.payDebts(true)
+	s.payroll.payDebts()
 	for t := range s.unsettled {
 		s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 	}

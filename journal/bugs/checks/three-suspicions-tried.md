@@ -7,7 +7,10 @@ Each had been seen once or twice, with no record. None came back. All runs had f
 That was with far workers, on an overloaded machine. [Two causes that fit](../../decisions/checks/failed-checks.md) were fixed then, and [a doubt that waited for its listing](doubted-output-is-listed.md) is a third.
 
 One run of `uneven-far-workers` had 400 channels, eight cheats that came back under new keys, and a squeeze to one core for 15 s. Of 940 wrong outputs, 578 met a check, and none of those was listed. All 95 keys were convicted, and no honest one.
-The squeeze starved the lab too, which so called the run unsound. Its audit had one late gap and one source closed early. Those were not traced.
+The squeeze starved the lab too, which so called the run unsound. Its audit had two findings, which were traced later from its record:
+
+- **A source closed early.** The lab's starved sender left a silent gateway 351 ms before the segment's end, and reached no other for 6 s. That gateway never got the end, and closed the source 3.9 s after the sender left, as it should. The audit times a sender by when it was given its frames.
+- **A late gap.** A read 7.3 s after the segment was due did not show it. The starved sender had its last byte only 3.8 s after it was due, and the starved gateway passed it on 2.2 s after that. It fits the known late gap of a segment that only a starved gateway has. The record does not show when the playlist group was told.
 
 ## Cheats were not banned 14 s into a squeeze of the ledger
 

@@ -41,3 +41,23 @@ One run of 180 s each, on four cores of a shared machine. `cheats` was cut to 40
 | Stalls in a viewer-hour | | | 6.6 | 7.1 |
 
 The checks that now come before a listing should lengthen the tail. One pair of runs cannot say how much of the 413 ms is theirs.
+
+## More runs, against the last release
+
+Each cell is one run on the same four cores. The first of each three for `cheats` is the run above.
+
+| | f416694f | Later builds |
+|---|---|---|
+| `cheats`: keys caught, of 60 | 43, 40, 40 | 42, 42, 40 |
+| Wrong outputs listed | 240, 181, 256 | 260, 336, 293 |
+| Wait at the 99.9th percentile, in ms | 737, 716, 694 | 1,150, 673, 1,140 |
+| Without `endless`, 150 s: caught of 58; listed; that wait | 39; 273; 661 | 36; 248; 682 |
+| 12 lone cheats that come back under new keys, 90 s: caught; listed for each; that wait | 360 of 364; 4.8; 835 | 351 of 352; 5.3; 969 |
+| `cheats-in-parts`, 120 s: caught; listed; that wait | 52 of 56; 176; 1,430 | 56 of 61; 221; 760 |
+| `checked`: caught of 15; listed; incomplete of 900 | 15; 0; 22 | 15; 0; 29 |
+| `sample-leak`: jobs that looked unchecked, and were checked | 122 of 3,314 | 117 of 3,052 |
+
+No run convicted an honest worker or broke a promise. More wrong outputs were listed in all of the first three, so the run with 350 keys was added. A key's count is geometric, and its difference there is within the noise.
+
+The 99.9th percentile is the 36th slowest segment. In both slow runs, and in one of the release's, waits of about 1.6 s went on for over 90 s. Those that were read had a copy at an `endless` cheat, which signs nothing and so stays.
+Without that cheat the builds differ by 20 ms. So a general cost of 400 ms is not real. One against that cheat is neither shown nor ruled out by three pairs.
