@@ -33,12 +33,13 @@ The machine was busy, and the capacity itself moved by up to a half within a run
 
 | Viewers ask for | Answered, of its capacity: before | After | Uploads lost, of about 150: before | After |
 |---|---|---|---|---|
-| Playlists, on a connection each | 1% | 60%; 70% | 8 | 0; 0 |
-| Segments, on a connection each | 48% | 50%; 76%; 81% | 0 | 0; 0; 0 |
+| Playlists, on a connection each | 1%; 29% | 60%; 70%; 67% | 8; 0 | 0; 0; 0 |
+| Segments, on a connection each | 48%; 70% | 50%; 76%; 81%; 108% | 0; 0 | 0; 0; 0; 0 |
 | One channel's segments, with one uploader | 92% | 78%; 118% | 0 | 0; 0 |
 | Playlists, on connections that they keep | 0% | 86%; 86% | Not read | **10; 11** |
 
 In the last row's run before, a fault of my script had left only two channels on air. The door took 17% of the gateway's CPU in the second row, half of it for callers who got nothing.
+One run of `crowd` left no segment incomplete, and no request outside the crowd failed.
 
 ## What is left, and what failed
 
