@@ -20,7 +20,7 @@ import (
 )
 
 // An earned debt that cannot be paid at once is kept in a file, and the gateway's next run hands that to the ledger.
-// From then on only one book can pay it, so neither a stale file nor two runs can pay it twice. See journal/decisions/payments/kept-debts.md.
+// From then on only one book can pay it, so two runs cannot both do that. See journal/decisions/payments/kept-debts.md.
 
 // A ledger whose upgrade is not final refuses debts, and is asked again after handOverPause.
 const handOverPause = 10 * time.Second

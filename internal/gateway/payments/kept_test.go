@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -196,4 +197,20 @@ func TestAKeptDebtsCoverIsNotRenewed(t *testing.T) {
 	}
 	require.Len(t, s.sold, 1)
 	require.Equal(t, s.keptDebts()[0].Order.Id, s.Repay(debt).Book.ID[:])
+}
+
+func TestAnOldFilePaysNoDebtWhoseVoidCameTooLate(t *testing.T) {
+	const symptom = "the result is paid twice"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	d := newDebtor(t, 1e6)
+	d.Void(d.first, 0, v1.Tally_CAUSE_LATE)
+	d.earn()
+	d.draw(100)
+	d.report()
+	d.report()
+	d.startRun(d.rules)
+	d.draw(100)
+	require.EqualValues(t, price, d.inspect().Workers[0].Won, symptom)
 }

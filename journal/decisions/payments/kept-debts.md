@@ -13,11 +13,15 @@
 Only the last was built. The others are from reasoning.
 
 **The design.** A debt's cover is a book of exactly its price, and a book pays once. So a kept debt has one book id for good: that of the cover that it has, or of the one that it orders. Its cover is never renewed, and it takes no slice of a shared book.
-The file has that order. Given it, the ledger makes the worker the winner of that book, or keeps the order as [arrears](arrears.md) if there is no such book. Both are safe to repeat, so nothing waits for the file and a stale one does no harm.
+The file has that order. Given it, the ledger makes the worker the winner of that book, or keeps the order as [arrears](arrears.md) if there is no such book. Both are safe to repeat, so nothing waits for the file.
 
 - **The void may not have arrived.** The first ticket then stands, and is the pay. So the file names the report that has the void, and the ledger looks at that run's last report and its answer.
 - **The ledger forgets a book** `receipt_rounds` after it is paid. So it ignores a debt that is older than that.
 
 **A wrong first plan** was to have the next run send the void again. After the draw the ledger answers "too late", whether or not it took the first.
+
+**Open, and new with this design.** A tester showed that an old file can pay a result twice. The void must have come too late, and the run must have reported again, before the disk goes back to a copy from under an hour before.
+The ledger keeps only a run's last answer, and takes a later report to mean that the void was taken. It should keep each run's books with untaken voids for `receipt_rounds`. That was not reached.
+The design stays, since the old loss took only a restart. `TestAnOldFilePaysNoDebtWhoseVoidCameTooLate` is marked.
 
 **Not kept:** a result that could be a copy, and still waits for its 20 in time. It is not earned, and the count is in memory.
