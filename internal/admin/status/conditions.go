@@ -110,7 +110,7 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 	case a.PricedOut && (c.Live || kind == "gap" || kind == "no-workers"):
 		return pricedOut
 	case c.Live && (kind == "ingest-paused" || hurtByPause && c.pulse.PausedIngest != ""):
-		return ingestPaused
+		return either(c.lostIngest == "", ingestPaused, ingestLost)
 	case c.Live && (kind == "paused" || hurtByPause):
 		return paused
 	case c.lostIngest != "":
@@ -199,7 +199,7 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 // blameNode adds an alert if the process that had the channel's encoder was paused, or has failed.
 func (s *Summary) blameNode(c Channel, quiet bool, add func(what, effect, action string)) {
 	switch {
-	case c.pulse.PausedMs > 0 && (c.Condition == paused || c.Condition == ingestPaused || quiet && !c.pulse.Resumed):
+	case c.pulse.PausedMs > 0 && (c.Condition == paused || c.Condition == ingestPaused || quiet && !c.pulse.Resumed && c.Condition != ingestLost):
 		role := either(c.pulse.PausedIngest == "", "gateway", "ingest process")
 		add(fmt.Sprintf("Its %s, %s, was paused or had no CPU for %.0f s.", role, cmp.Or(c.pulse.PausedIngest, c.pausedAt), float64(c.pulse.PausedMs)/1000),
 			"Viewers have lost video.", "Check that "+role+"'s machine. If the encoder gave up meanwhile, connect it again.")

@@ -34,3 +34,10 @@ func TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack(t *testing.T) {
 		require.Equal(t, c.lost, s.Channels[0].condition(new(Account), false) == ingestLost, name)
 	}
 }
+
+func TestADeadIngestProcessIsNoLongerCalledPaused(t *testing.T) {
+	c := Channel{Live: true, Silent: true, pulse: vitals.Pulse{PausedMs: 6000, PausedIngest: "ingest-1"}}
+	require.Equal(t, ingestPaused, c.condition(new(Account), false))
+	c.lostIngest = "ingest-1"
+	require.Equal(t, ingestLost, c.condition(new(Account), false))
+}

@@ -10,3 +10,5 @@ To list its channels in each check-in lost: that is thousands of names a second 
 **Tests.** `TestConsoleNamesAnIngestProcessThatPausesOrDies`, `TestAChannelIsLostWithItsIngestProcessUntilEitherIsBack`.
 
 **Cost.** A map entry for each channel, for a day. A gateway that restarts forgets them.
+
+**A pause hid a death.** A process that was paused and then died left its channels `ingest paused` for a minute. The browser test waited that out, and only its 62 s gave it away. The death now comes first: `TestADeadIngestProcessIsNoLongerCalledPaused`.
