@@ -12,6 +12,7 @@
 | Ingest repeats a lone picture | Only a keyframe can be repeated safely, and a source's picture need not be one |
 | **The player repeats it, after verifying the segment** | Built: `web/player/lonepicture.js`. A rendition's first picture is always a keyframe |
 
-Stock hls.js is not helped. The first fix would do that, at the next change of the recipe.
+Stock hls.js is not helped: `TestHLSJSHasRoomForSilentVideoOfOnePictureASegment` is marked. [The first fix](silent-slides-never-play.patch) was built later, and passes that test.
+It is not shipped, because gateways judge an output by the same rule. Those of the last release would take the new frames for wrong ones, so no network could upgrade on air. It needs a new recipe, and gateways that judge by each engine's own.
 
 **Test.** `TestPlayerHasRoomForSilentVideoOfOnePictureASegment`.
