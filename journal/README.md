@@ -88,6 +88,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an upload's answer means, and telling a retry from a restart](decisions/ingest/upload-order.md) *(replaced in part)*
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
+- [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
 
 ### Lab
 
@@ -144,6 +145,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [All of Kestrel at real sizes](decisions/measurements/kestrel-peak.md)
 - [Scenarios that had never been run](decisions/measurements/lab-first-runs.md)
 - [The outside check of this release](decisions/measurements/last-outside-check.md)
+- [Every late gap in six runs under faults, traced](decisions/measurements/late-gaps-traced.md)
 - [Streaming on real machines](decisions/measurements/real-machines.md)
 - [Ten times the load](decisions/measurements/scale.md)
 - [The shocks, beside the last release](decisions/measurements/shocks-measured.md)
@@ -164,6 +166,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Viewers get the CPU that broadcasts leave](decisions/overload/readers.md)
 - [Should a gateway that loses its CPU refuse at once?](decisions/overload/starved-gateway.md)
 - [A full fleet that keeps its channels whole](decisions/overload/steady-full-fleet.md)
+- [What a shortage, or a second fault, still costs](decisions/overload/what-a-shortage-costs.md)
 
 ### Payments
 
@@ -196,9 +199,11 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A recording goes on from its newest sound pack](decisions/recording/lost-packs.md)
 - [One recorder at a time says where a live recording ends](decisions/recording/one-recorder-shows-the-end.md)
 - [Recorders make a recording's files, and gateways pass them on](decisions/recording/reading.md)
+- [The playlist group keeps the positions at which recording changed](decisions/recording/recording-log.md)
 - [Recorders copy what they lack from each other](decisions/recording/repair-from-peers.md)
 - [A recording is a run of packs that are written once](decisions/recording/store-format.md)
 - [A recorder makes each thumbnail with a fresh ffmpeg](decisions/recording/thumbnails.md)
+- [What a recording can still lose, and why](decisions/recording/what-can-still-be-lost.md)
 - [A manifest withdraws a rendition, and no page changes](decisions/recording/withdrawals.md)
 
 ### Scheduling
@@ -442,6 +447,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [After an outage of over 256 s, the lost segments had no gaps](bugs/ledger/long-outage-has-no-gaps.md)
 - [One crash and one lost disk lost fundings while a third node was added](bugs/ledger/lost-disk-while-adding-third-node.md)
 - [The order of `--member` was ignored](bugs/ledger/member-order-ignored.md)
+- [A gateway that started in an outage served playlists without their gaps](bugs/ledger/new-gateway-reads-ahead-of-notes.md)
 - [A ledger that was grown from one node split on an old disk](bugs/ledger/old-disk-of-grown-ledger.md)
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
@@ -496,6 +502,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway's death charged an account for a worker that made nothing](bugs/payments/dead-gateway-charges-for-a-stalled-worker.md)
 - [A dead gateway's refunds took up to 30 minutes](bugs/payments/dead-gateways-refund-comes-late.md)
 - [An account's last segment was taken, worked on unpaid, and became a gap](bugs/payments/dry-account-gets-gap.md)
+- [Four more suspicions, tried on real processes](bugs/payments/four-suspicions-tried.md)
 - [The fund kept a cheat's bond for prizes that it never repaid](bugs/payments/fund-keeps-the-bond-share-of-a-denied-refund.md)
 - [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md) *(replaced in part)*
 - [Jobs started up to 4 s after a suspension](bugs/payments/jobs-after-a-suspension.md)
@@ -526,6 +533,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A leader's wrong clock filed operators' pay under the wrong day](bugs/payments/statement-under-the-wrong-day.md)
 - [A gateway that stopped cleanly left a vanished worker's tickets standing](bugs/payments/stop-leaves-tickets.md)
 - [A gateway that stopped or died dropped an earned debt](bugs/payments/stopped-gateway-drops-an-earned-debt.md)
+- [A gateway that stopped in an outage paid a result twice](bugs/payments/stopping-gateway-pays-twice.md)
 - [A task reaches its worker after its position is shown](bugs/payments/task-arrives-after-its-position-is-shown.md)
 - [An upload was bought twice when its gateway paused](bugs/payments/upload-bought-twice-after-a-pause.md) *(replaced in part)*
 - [A leader with a wrong clock filed usage under the wrong hour](bugs/payments/usage-under-the-wrong-hour.md)
@@ -551,6 +559,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
 - [A late answer led a recorder into a deleted recording](bugs/recording/late-answer-and-a-deletion.md)
+- [A later setting lost video that recorders had yet to fetch](bugs/recording/later-settings-lose-video.md)
 - [A live clip lacked the segment that was just listed](bugs/recording/live-clip-lacks-the-newest-segment.md)
 - [A live clip had video from before a change of policy](bugs/recording/live-clip-of-the-last-recording.md)
 - [A loss got no gap if no recorder ran for over an hour](bugs/recording/loss-with-no-gap.md)
@@ -561,7 +570,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
 - [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
 - [A ready recording of only gaps had no playlist](bugs/recording/only-gaps.md)
+- [A live playlist was refused if its owner died just as the store went down](bugs/recording/owner-takes-its-last-tip.md)
 - [MinIO's leftover of an interrupted write stopped a channel for good](bugs/recording/prefix-taken-for-a-pack.md)
+- [A recording kept video from while recording was off](bugs/recording/recorded-while-off.md)
 - [Segments were gone before a late recorder asked](bugs/recording/recorders-late-for-a-segment.md)
 - [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
 - [A repeated request made a second clip](bugs/recording/repeated-clip.md)
@@ -612,6 +623,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Stale archives drew public seeds again](bugs/restores/public-seeds-drawn-again.md)
 - [A publisher stayed off air after a restore](bugs/restores/publisher-through-restore.md)
 - [Recorders took a restore's leap for lost segments](bugs/restores/recorders-walk-the-leap.md)
+- [The recordings of a channel whose creation was lost could not be erased](bugs/restores/recordings-of-a-lost-creation.md)
 - [A redo that forgets nothing](bugs/restores/redo-forgets.md) *(replaced)*
 - [A redo gave one customer's money to another of the same name](bugs/restores/redo-funds-a-namesake.md) *(replaced)*
 - [A second redo hid a short withdrawal](bugs/restores/redo-hides-short.md) *(replaced)*
@@ -662,6 +674,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway whose peers were absent listed with one copy](bugs/scheduling/lone-gateway-lists-one-copy.md)
 - [In a trimmed fleet, a withholder that stated a tiny capacity was never hedged](bugs/scheduling/modest-withholder-is-never-hedged.md)
 - [Retired and banned keys made a small fleet look large](bugs/scheduling/retired-keys-starve-gateways.md)
+- [A worker that had been starved stayed capped for half a minute](bugs/scheduling/starved-worker-stays-capped.md)
 - [A job that two workers withheld went to no third](bugs/scheduling/two-withholders-strand-a-job.md)
 
 ### Staff
@@ -688,6 +701,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A frozen gateway made ingest processes look dead](bugs/staff/frozen-gateway-hides-ingest-processes.md)
 - [`funds.empty` came twice within seconds](bugs/staff/funds-event-twice.md)
 - [Gaps made no event, and other events died with a gateway](bugs/staff/gap-without-event.md)
+- [A channel was `gateway lost` for another gateway's death](bugs/staff/gateway-lost-for-anothers-death.md)
 - [A gateway's pause was put down to its encoders](bugs/staff/gateway-pause-blamed-on-encoders.md)
 - [A follower with a hung disk fired no alert](bugs/staff/hung-follower-fires-no-alert.md)
 - [An id from a Windows file funded an invoice again](bugs/staff/id-from-a-windows-file-funds-again.md)
@@ -701,6 +715,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A pause of the ledger was put down to workers](bugs/staff/ledger-wait-booked-as-compute.md)
 - [An account's limits missed the channels that staff created](bugs/staff/limits-miss-staffs-channels.md)
 - [In an outage of the ledger, a customer's list got 429](bugs/staff/list-gets-429-in-an-outage.md)
+- [A long outage dropped gap events, though the webhook was healthy](bugs/staff/long-outage-drops-gap-events.md)
 - [`network keys` forgot admins at a restart](bugs/staff/network-keys-forgets-admins.md)
 - [A null account made a token for every account](bugs/staff/null-makes-a-token-for-everyone.md)
 - [A node on an old disk gave private video to a revoked key](bugs/staff/old-disk-gives-video-to-a-revoked-key.md)
@@ -769,6 +784,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Sound stayed 0.5 to 3 s out of sync](bugs/timestamps/sound-stays-out-of-sync.md) *(replaced in part)*
 - [Sound that took back its own hole was lost past the next keyframe](bugs/timestamps/sound-takes-back-its-hole.md)
 - [Slides with sound got a discontinuity each, by RTMP](bugs/timestamps/stall-before-each-slide.md)
+- [Timestamps that repair cannot tell from others](bugs/timestamps/streams-that-look-like-others.md)
 - [Uploaded slides were shown late, or got a discontinuity](bugs/timestamps/uneven-slides-moved.md)
 - [A stray timestamp at an upload's end lost seconds of the stream](bugs/timestamps/upload-ends-in-stray.md)
 - [An upload's end filled time that its next file needed](bugs/timestamps/upload-fills-time-too-soon.md)
@@ -838,7 +854,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Chromium's own player froze at a reconnect near a recording's end](bugs/viewers/chromium-freezes-near-a-recordings-end.md)
+- [Chromium's playlists lowered their discontinuity sequence](bugs/viewers/chromiums-discontinuity-sequence-fell.md)
 - [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
+- [Dates can stay up to a second off](bugs/viewers/dates-are-a-second-off.md)
 - [A deleted channel was still served](bugs/viewers/deleted-channel-is-still-served.md)
 - [Listed segments got 503 while starved gateways restarted](bugs/viewers/fetches-fail-in-a-starved-restart.md)
 - [Fetches timed out at a gateway that had lost half of its CPU](bugs/viewers/fetches-time-out-in-a-squeeze.md)
@@ -864,6 +882,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The player did not say that the connection was too slow](bugs/viewers/player-silent-on-a-slow-link.md)
 - [Small faults of the player](bugs/viewers/player-small-faults-in-recordings.md)
 - [On "Sound only", the player missed a broadcast without sound](bugs/viewers/player-sound-only-misses-a-broadcast.md)
+- [Our player's picture stepped back a frame](bugs/viewers/player-steps-back-a-frame.md)
 - [The player stopped at a proxy's refusal, though other gateways had the video](bugs/viewers/player-stops-at-a-4xx.md)
 - [A viewer who had rewound was stranded in the recording](bugs/viewers/player-strands-a-rewound-viewer.md)
 - [On a phone, a tap pressed a control that had faded](bugs/viewers/player-tap-presses-a-faded-control.md)
@@ -875,6 +894,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
+- [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
+- [Stock players that still stop](bugs/viewers/stock-players-that-still-stop.md)
 - [A crowd over HTTPS shut every newcomer out](bugs/viewers/tls-crowd.md)
 - [A playback token's claims were misread](bugs/viewers/token-claims-are-misread.md)
 - [A gateway needed the ledger for a segment that it had not seen listed](bugs/viewers/unseen-segment-needs-the-ledger.md)
