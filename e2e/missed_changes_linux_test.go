@@ -21,8 +21,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// listedSegment has the first gateway list a segment of a new channel, and returns a way to ask it for that.
-func (n *network) listedSegment(channel string) (status func() string) {
+// listedSegment has the first gateway list a segment of a new channel, "news", and returns a way to ask it for that.
+func (n *network) listedSegment() (status func() string) {
+	const channel = "news"
 	g := n.Gateways[0]
 	b, way := n.broadcaster(channel, g), cache{t: n.t, url: g.URL(), client: http.DefaultClient}
 	require.Equal(n.t, push.Listed, b.push(b.next()).outcome)
@@ -35,7 +36,7 @@ func (n *network) listedSegment(channel string) (status func() string) {
 func TestAGatewayThatSleptThroughADeletionServesNothingInTheOutageThatFollows(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2})
-	status := n.listedSegment("news")
+	status := n.listedSegment()
 	n.Gateways[0].Pause()
 	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
 	require.NoError(t, err)
@@ -49,7 +50,7 @@ func TestADeletionThatIsTriedAgainHoldsOnceItsCallerHearsThatTheChannelIsGone(t 
 	n, relay := startWithCuttableGateway(t, "")
 	admin, err := identity.Load(n.AdminKey())
 	require.NoError(t, err)
-	status, staff := n.listedSegment("news"), manage.New(n.Network, admin)
+	status, staff := n.listedSegment(), manage.New(n.Network, admin)
 	defer staff.Close()
 	relay.cut.Store(true)
 	defer relay.cut.Store(false)
@@ -81,7 +82,7 @@ func TestGatewaysThatAreCutOffTogetherServeNothingOfADeletedChannel(t *testing.T
 		return
 	}
 	n, relay := startWithCuttableGateways(t, "", "gateway-")
-	status := n.listedSegment("news")
+	status := n.listedSegment()
 	relay.cut.Store(true)
 	defer relay.cut.Store(false)
 	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
@@ -138,7 +139,7 @@ func TestARecordingIsServedOnceItsResumptionHasReturned(t *testing.T) {
 func TestAChannelThatTurnedPublicJustBeforeAnOutageIsNotCalledPrivate(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
-	status, api := n.listedSegment("news"), n.serveAPI()
+	status, api := n.listedSegment(), n.serveAPI()
 	api.call(200, `PATCH /v1/channels/news {"playback_policy": "signed"}`)
 	api.call(200, `PATCH /v1/channels/news {"playback_policy": "public"}`)
 	n.Ledgers[0].Pause()
@@ -149,7 +150,7 @@ func TestAChannelThatTurnedPublicJustBeforeAnOutageIsNotCalledPrivate(t *testing
 func TestAGatewayThatSleptThroughNoChangeServesInTheOutageThatFollows(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2})
-	status := n.listedSegment("news")
+	status := n.listedSegment()
 	for rateCap := range uint32(2) { // Each returns once both gateways have it, so each has read past the other's news of the channel.
 		_, err := n.Admin.SetRateCap(bounded(t), &tombolav1.SetRateCapRequest{Account: "news", RateCap: 300 + rateCap})
 		require.NoError(t, err)
