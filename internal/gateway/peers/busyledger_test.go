@@ -173,7 +173,7 @@ type recovery struct {
 }
 
 // playOutage stops the ledger, or leaves it a thirtieth of its CPU, for 3 to 20 s.
-func playOutage(t *testing.T, seed uint64, busy float64) (r recovery) {
+func playOutage(t *testing.T, seed uint64, busy float64) recovery {
 	const channels, calibration, after = 200, 6 * time.Second, 20 * time.Second
 	dice, l := rand.New(rand.NewPCG(seed, 0)), newModelLedger(t)
 	gateways := make([]*modelGateway, 2+dice.IntN(11))
@@ -182,6 +182,7 @@ func playOutage(t *testing.T, seed uint64, busy float64) (r recovery) {
 	}
 	outage := 3*time.Second + time.Duration(dice.Int64N(int64(17*time.Second)))
 	var mu sync.Mutex
+	var r recovery // Viewers go on after the return, so it is copied under the lock.
 	var broadcasts [channels]playlist.Broadcast
 	for i := range broadcasts {
 		var err error
