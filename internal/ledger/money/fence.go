@@ -19,10 +19,19 @@ func (s *state) checkSeen(cmd *moneyv1.Command) error {
 	if cmd.Caller == nil || cmd.Caller.Seen == nil {
 		return nil
 	}
-	if version := s.feed.versionOf(s.setBy(cmd)); version != 0 && version != *cmd.Caller.Seen {
+	if version := s.versionSetBy(cmd); version != 0 && version != *cmd.Caller.Seen {
 		return &Unseen{version}
 	}
 	return nil
+}
+
+// versionSetBy returns the version of the settings that a command replaces, or 0 if there are none.
+func (s *state) versionSetBy(cmd *moneyv1.Command) uint64 {
+	if s.format >= version7 && proto.Size(cmd.GetUpdateFund().GetLimits()) > 0 {
+		// The fund is not in the feed, but the ids of its changes are kept for ever.
+		return 1 + uint64(len(s.transfers[string(inward)+fundScope])/(2*half))
+	}
+	return s.feed.versionOf(s.setBy(cmd))
 }
 
 // setBy returns the record whose settings a command replaces, if it exists. Transfers add up the same in any order.
@@ -36,6 +45,10 @@ func (s *state) setBy(cmd *moneyv1.Command) proto.Message {
 		account = c.UpdateAccount.Account
 	case *moneyv1.Command_RevokeSigningKey:
 		account = c.RevokeSigningKey.Account
+	case *moneyv1.Command_ReviewRefunds:
+		if s.format >= version7 && c.ReviewRefunds.Trusted != nil {
+			account = c.ReviewRefunds.Account
+		}
 	case *moneyv1.Command_CreateChannel:
 		channel = c.CreateChannel.Name
 	case *moneyv1.Command_UpdateChannel:

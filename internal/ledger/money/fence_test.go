@@ -31,6 +31,12 @@ func TestAChangeThatComesAfterItsRepeatIsRefused(t *testing.T) {
 		}},
 		{admin, func() proto.Message { return &pb.RetireEngineRequest{RequestId: w.id(), Id: "a"} }},
 		{admin, func() proto.Message { return &pb.ApproveEngineRequest{RequestId: w.id(), Id: "a"} }},
+		{admin, func() proto.Message {
+			return &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "acme", Trusted: new(true)}
+		}},
+		{admin, func() proto.Message {
+			return &pb.UpdateFundRequest{RequestId: w.id(), Limits: &pb.FundLimits{Allowance: new(uint64(5))}}
+		}},
 		{op, func() proto.Message { return &pb.RetireWorkerRequest{RequestId: w.id(), Worker: key("w0")} }},
 		{op, func() proto.Message { return w.join("op", "w0", 0) }},
 	} {
