@@ -1863,9 +1863,11 @@ type WithdrawOutputRequest struct {
 	// The worker's Receipt statement.
 	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The number of its source's broadcast.
-	Broadcast     uint64 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Broadcast uint64 `protobuf:"varint,2,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
+	// If the receipt is for a whole rendition, the hashes of the parts of the referee's own, in order. Shown parts that match are not withdrawn.
+	RightPartHashes [][]byte `protobuf:"bytes,3,rep,name=right_part_hashes,json=rightPartHashes,proto3" json:"right_part_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WithdrawOutputRequest) Reset() {
@@ -1910,6 +1912,13 @@ func (x *WithdrawOutputRequest) GetBroadcast() uint64 {
 		return x.Broadcast
 	}
 	return 0
+}
+
+func (x *WithdrawOutputRequest) GetRightPartHashes() [][]byte {
+	if x != nil {
+		return x.RightPartHashes
+	}
+	return nil
 }
 
 type WithdrawOutputResponse struct {
@@ -6316,10 +6325,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
-	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"O\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"{\n" +
 	"\x15WithdrawOutputRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x1c\n" +
-	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\"\x18\n" +
+	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12*\n" +
+	"\x11right_part_hashes\x18\x03 \x03(\fR\x0frightPartHashes\"\x18\n" +
 	"\x16WithdrawOutputResponse\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"\x16\n" +

@@ -1076,8 +1076,10 @@ type Withdraw struct {
 	ResultIds [][]byte               `protobuf:"bytes,2,rep,name=result_ids,json=resultIds" json:"result_ids,omitempty"`
 	// Their broadcast, if that began before the last restore. The group may then know nothing of their position.
 	EarlierBroadcast uint64 `protobuf:"varint,3,opt,name=earlier_broadcast,json=earlierBroadcast" json:"earlier_broadcast,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If a referee names a whole rendition, the hashes of the parts of its own output, in order. Since version 7.
+	RightPartHashes [][]byte `protobuf:"bytes,4,rep,name=right_part_hashes,json=rightPartHashes" json:"right_part_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Withdraw) Reset() {
@@ -1129,6 +1131,13 @@ func (x *Withdraw) GetEarlierBroadcast() uint64 {
 		return x.EarlierBroadcast
 	}
 	return 0
+}
+
+func (x *Withdraw) GetRightPartHashes() [][]byte {
+	if x != nil {
+		return x.RightPartHashes
+	}
+	return nil
 }
 
 // Note is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
@@ -2417,12 +2426,13 @@ const file_tombola_playlist_v1_command_proto_rawDesc = "" +
 	"\achecked\x18\x04 \x01(\bR\achecked\x12\x18\n" +
 	"\aexpires\x18\x05 \x01(\x12R\aexpires\x12\x14\n" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12\x14\n" +
-	"\x05price\x18\a \x01(\x04R\x05price\"r\n" +
+	"\x05price\x18\a \x01(\x04R\x05price\"\x9e\x01\n" +
 	"\bWithdraw\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
 	"result_ids\x18\x02 \x03(\fR\tresultIds\x12+\n" +
-	"\x11earlier_broadcast\x18\x03 \x01(\x04R\x10earlierBroadcast\">\n" +
+	"\x11earlier_broadcast\x18\x03 \x01(\x04R\x10earlierBroadcast\x12*\n" +
+	"\x11right_part_hashes\x18\x04 \x03(\fR\x0frightPartHashes\">\n" +
 	"\x04Note\x126\n" +
 	"\asegment\x18\x01 \x01(\v2\x1c.tombola.playlist.v1.SegmentR\asegment\"A\n" +
 	"\aDispute\x126\n" +

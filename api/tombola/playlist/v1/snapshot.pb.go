@@ -225,6 +225,8 @@ type Channel struct {
 	StartedUnixMs   uint64         `protobuf:"varint,26,opt,name=started_unix_ms,json=startedUnixMs" json:"started_unix_ms,omitempty"`
 	WrongOutputs    []*WrongOutput `protobuf:"bytes,27,rep,name=wrong_outputs,json=wrongOutputs" json:"wrong_outputs,omitempty"`
 	PartsEnd        uint64         `protobuf:"varint,28,opt,name=parts_end,json=partsEnd" json:"parts_end,omitempty"`
+	// Since version 7.
+	RightParts []*Withdrawal `protobuf:"bytes,29,rep,name=right_parts,json=rightParts" json:"right_parts,omitempty"`
 	// One for each of the last sessions. Since version 7.
 	Connections   []uint64     `protobuf:"fixed64,50,rep,packed,name=connections" json:"connections,omitempty"`
 	Unseen        *UnseenUsage `protobuf:"bytes,60,opt,name=unseen" json:"unseen,omitempty"`
@@ -456,6 +458,13 @@ func (x *Channel) GetPartsEnd() uint64 {
 		return x.PartsEnd
 	}
 	return 0
+}
+
+func (x *Channel) GetRightParts() []*Withdrawal {
+	if x != nil {
+		return x.RightParts
+	}
+	return nil
 }
 
 func (x *Channel) GetConnections() []uint64 {
@@ -1086,7 +1095,7 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x12\n" +
 	"\x04turn\x18\x02 \x01(\rR\x04turn\x12\x14\n" +
 	"\x05times\x18\x03 \x01(\rR\x05times\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x04R\x05until\"\xa1\t\n" +
+	"\x05until\x18\x04 \x01(\x04R\x05until\"\xe3\t\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\fR\x06nonces\x12\x1a\n" +
@@ -1118,7 +1127,9 @@ const file_tombola_playlist_v1_snapshot_proto_rawDesc = "" +
 	"taken_over\x18\x19 \x01(\x04R\ttakenOver\x12&\n" +
 	"\x0fstarted_unix_ms\x18\x1a \x01(\x04R\rstartedUnixMs\x12E\n" +
 	"\rwrong_outputs\x18\x1b \x03(\v2 .tombola.playlist.v1.WrongOutputR\fwrongOutputs\x12\x1b\n" +
-	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x12 \n" +
+	"\tparts_end\x18\x1c \x01(\x04R\bpartsEnd\x12@\n" +
+	"\vright_parts\x18\x1d \x03(\v2\x1f.tombola.playlist.v1.WithdrawalR\n" +
+	"rightParts\x12 \n" +
 	"\vconnections\x182 \x03(\x06R\vconnections\x128\n" +
 	"\x06unseen\x18< \x01(\v2 .tombola.playlist.v1.UnseenUsageR\x06unseen\"T\n" +
 	"\vWrongOutput\x12?\n" +
@@ -1218,19 +1229,20 @@ var file_tombola_playlist_v1_snapshot_proto_depIdxs = []int32{
 	14, // 11: tombola.playlist.v1.Channel.uploads:type_name -> tombola.playlist.v1.UploadLog
 	15, // 12: tombola.playlist.v1.Channel.sender_switch:type_name -> tombola.playlist.v1.Switch
 	3,  // 13: tombola.playlist.v1.Channel.wrong_outputs:type_name -> tombola.playlist.v1.WrongOutput
-	4,  // 14: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
-	16, // 15: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
-	4,  // 16: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
-	17, // 17: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
-	13, // 18: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
-	18, // 19: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
-	19, // 20: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
-	20, // 21: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 14: tombola.playlist.v1.Channel.right_parts:type_name -> tombola.playlist.v1.Withdrawal
+	4,  // 15: tombola.playlist.v1.Channel.unseen:type_name -> tombola.playlist.v1.UnseenUsage
+	16, // 16: tombola.playlist.v1.WrongOutput.withdrawal:type_name -> tombola.playlist.v1.Withdrawal
+	4,  // 17: tombola.playlist.v1.UnseenUsage.listings:type_name -> tombola.playlist.v1.UnseenUsage
+	17, // 18: tombola.playlist.v1.Slot.entry:type_name -> tombola.playlist.v1.Entry
+	13, // 19: tombola.playlist.v1.Slot.ingested:type_name -> tombola.playlist.v1.Reading
+	18, // 20: tombola.playlist.v1.Slot.binding:type_name -> tombola.playlist.v1.UploadPart
+	19, // 21: tombola.playlist.v1.Slot.committed:type_name -> tombola.playlist.v1.CommittedParts
+	20, // 22: tombola.playlist.v1.Outbox.Letter.notice:type_name -> tombola.playlist.v1.Notice
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tombola_playlist_v1_snapshot_proto_init() }
