@@ -69,7 +69,7 @@ func (keys keyring) answers(node *cluster.Node, paths []string) map[string]strin
 }
 
 func walkCallsOfRevokedKeys(t *testing.T) {
-	n := startRecordingNetwork(t, cluster.Spec{Gateways: 1, Workers: -1, Recorders: 1})
+	n := startRecordingNetwork(t, cluster.Spec{Gateways: 2, Workers: -1, Recorders: 1})
 	secret, err := identity.Load(n.NetworkKey())
 	require.NoError(t, err)
 	keys := keyring{}
@@ -96,6 +96,8 @@ func walkCallsOfRevokedKeys(t *testing.T) {
 	oldDisk := stale.DataDir() + ".old"
 	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(stale.DataDir())))
 	require.NoError(t, cluster.Start(bounded(t), stale))
+	gatewayCalls, sleeper := []string{"/vitals/1", "/any-later-route"}, n.Gateways[1]
+	sleeper.Pause()
 	recorder.Pause()
 	stale.Pause()
 	var revocations sync.WaitGroup
@@ -107,8 +109,10 @@ func walkCallsOfRevokedKeys(t *testing.T) {
 	}
 	revocations.Wait()
 
-	t.Log("a ledger node that lags")
-	requireRefused(n.Gateways[0], []string{"/vitals/1", "/any-later-route"})
+	t.Log("a gateway and a ledger node that lag")
+	requireRefused(n.Gateways[0], gatewayCalls)
+	sleeper.Resume()
+	requireRefused(sleeper, gatewayCalls)
 	stale.Resume()
 	for _, node := range slices.Backward(n.Ledgers) {
 		requireRefused(node, ledgerCalls)

@@ -43,5 +43,5 @@ func (g *gateway) withIngestLink(next http.Handler) http.Handler {
 		g.Channels.Ingests.NoteCheckIn(vitals.Ingest{Name: name, Run: c.Run, Encoders: c.Encoders}, time.Duration(c.SleptMs)*time.Millisecond)
 	}
 	link.OnSegment = g.Channels.Ingests.NoteSegment
-	return link.Handler(g.withAdminCheck(next))
+	return link.Handler(next)
 }

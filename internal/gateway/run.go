@@ -78,8 +78,9 @@ func Run(ctx context.Context, config Config) error {
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		vitals := peers.WithForwarded(status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, port, g.Channels, g.Awake), g.uploads.Forwarded)
 		vitals = peers.WithSeen(vitals, g.Playlists.RestoreEpoch(), g.live.LastSeen)
-		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.withIngestLink(vitals), g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
+		links := g.judgingFrames(g.Fleet.Protocol(work.Protocol), g.Fleet.Protocol(work.ProtocolWithoutParts),
 			fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol(), g.homes.Protocol())
+		return port.Serve(life, bound.link, g.id.ServerTLS(g.Network.Key), g.judgingRequests(g.withIngestLink(vitals)), links...)
 	})
 
 	ctx, cancel := context.WithCancelCause(ctx)

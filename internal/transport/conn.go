@@ -42,6 +42,9 @@ const prefixBytes = 9
 
 // A Conn is one link. Any goroutine may Send; one at a time may read.
 type Conn struct {
+	// Admit, if the reader has set it, is called as each frame arrives. Its error is that of Next.
+	Admit func() error
+
 	tls     *tls.Conn
 	socket  *socket
 	peer    identity.Peer
@@ -177,6 +180,11 @@ func (c *Conn) Next() (Frame, error) {
 		return Frame{}, err
 	}
 	c.unread = int(payload)
+	if c.Admit != nil {
+		if err := c.Admit(); err != nil {
+			return Frame{}, err
+		}
+	}
 	return Frame{Kind: kind, Head: c.head[:head], PayloadBytes: c.unread, mayGrow: c.version != 0}, nil
 }
 

@@ -70,6 +70,11 @@ func WithReadiness(next http.Handler, readiness func() Readiness, revoked func()
 	return mux
 }
 
+// AsksForNews reports whether a request is one of those that WithReadiness answers.
+func AsksForNews(r *http.Request) bool {
+	return r.URL.Path == readinessPath || r.URL.Path == revokedPath
+}
+
 // AskReadiness returns the readiness of the gateway with this link address. The client must call as a gateway.
 func (c *Client) AskReadiness(ctx context.Context, address string) (*Readiness, error) {
 	return get[Readiness](ctx, c, address, readinessPath)

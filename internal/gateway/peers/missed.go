@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // A change that takes something away returns without a gateway whose copy has lapsed. Other gateways can tell it what it may have missed.
@@ -13,8 +14,32 @@ import (
 // outlastedBy is how much later than this gateway another must have read the ledger, for them not to have lost it together.
 const outlastedBy = registry.MaxAge / 2
 
+// A gateway that wakes with no news waits this long for some.
+const newsPatience, newsPoll = 2 * time.Second, 5 * time.Millisecond
+
+// A moment is a time by the clock, and by Awake.
+type moment struct {
+	at    time.Time
+	awake time.Duration
+}
+
+// AwaitNews reports whether the ledger or another gateway has lately said which keys are revoked. After a pause, it waits for that.
+// A network's only gateway has nobody to ask in an outage, so it then goes by its copy.
+func (w *Watch) AwaitNews(ctx context.Context) bool {
+	for !w.Registry.Fresh() && time.Since(w.lastAnswer.Load().at) > registry.MaxAge {
+		if min(w.since(&w.moneyHeard), w.Awake()-w.lastAnswer.Load().awake) > newsPatience {
+			return len(w.others()) == 0
+		}
+		if !pace.Sleep(ctx, newsPoll) {
+			return false
+		}
+	}
+	return true
+}
+
 // learnFrom takes the answer of a gateway that was asked at that time.
 func (w *Watch) learnFrom(ctx context.Context, client *vitals.Client, address string, asked time.Time, answer *vitals.Readiness) {
+	defer w.lastAnswer.Store(&moment{asked, w.Awake()})
 	if answer.Registry == nil {
 		return
 	}

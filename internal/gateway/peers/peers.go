@@ -74,6 +74,8 @@ type Watch struct {
 	draining  atomic.Bool
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
+	// lastAnswer is when another gateway last told this one its news.
+	lastAnswer atomic.Pointer[moment]
 	// outlastedRead is when the copy was asked for that another gateway's has outlasted.
 	outlastedRead atomic.Pointer[time.Time]
 	// troubled is when this gateway last saw trouble in the network, as time since startedAt.
@@ -92,6 +94,7 @@ type Watch struct {
 func New(config Config) *Watch {
 	w := &Watch{Config: config, Notes: notes.NewTable(config.Playlists), startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.standings.Store(new(make(standings, len(w.backlogs))))
+	w.lastAnswer.Store(new(moment))
 	w.settled = make([]atomic.Pointer[chan struct{}], len(w.backlogs))
 	for group := range w.settled {
 		w.settled[group].Store(new(make(chan struct{})))

@@ -11,10 +11,9 @@ To revoke every such token that the maker could have made would end customers' t
 
 ## A gateway that missed a revocation, and reaches nobody who knows of it
 
-Its link port goes by its own copy. So it gives a revoked admin its vitals, and a revoked gateway or recorder the segments that it holds, until it reaches the ledger, or [a gateway that has](cut-off-gateway-misses-a-revocation.md).
+It [refuses every key](waking-gateway-gives-video-to-a-revoked-key.md) all but its own state, which `tombola status` needs in an outage. So a revoked admin still reads its vitals.
 
-In an outage of the whole ledger it cannot know whether it missed one. To refuse every key then would stop gateways fetching listed segments from each other (P9) and recorders saving them (P11), and would blind `tombola status`.
-A gateway that alone is cut off could refuse. But it may hold the only copy of a segment that no recorder has saved, and that would be lost.
+A network's only gateway, and gateways that hear each other, go by their copies in an outage of the whole ledger. They cannot know whether they missed a revocation. To refuse every key then would stop gateways fetching listed segments from each other (P9), and ingest processes reporting their segments (P2).
 
 `TestAGatewayThatMissedARevocationAndHasNoLedgerRefusesTheKey`.
 

@@ -31,6 +31,6 @@ The interceptor judges every call after any wait, in one of four ways. A new met
 
 The last four must answer in an outage. `tombola status` explains one by the first two, recorders must go on hearing of what is listed, and a node that starts takes a peer that refuses its list for one that is down. They give names, hashes and receipts, and no video, money or secret.
 
-A gateway's link port goes by the gateway's copy, and a revocation [waits for that](../viewers/changes-wait-for-gateways.md). A gateway that cannot reach the money group does not learn of it until it does.
+A gateway's link port goes by the gateway's copy, and a revocation [waits for that](../viewers/changes-wait-for-gateways.md). A gateway that cannot reach the money group hears of it from another, and one that hears nobody [refuses](../../bugs/staff/waking-gateway-gives-video-to-a-revoked-key.md).
 
 While the leader is of the last release it has no list, and each node goes by its own copy.

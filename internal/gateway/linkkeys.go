@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The link port goes by the gateway's copy of the revocations. This file covers the times when that copy may be behind.
+
+var (
+	errKeyRevoked = errors.New("this key is revoked; issue one under a new name")
+	errKeyInDoubt = errors.New("this gateway reaches neither the ledger nor another gateway, so it cannot tell whether the key is revoked")
+)
+
+// judgeKey waits for news after a pause. An admin, who can only read how the gateway fares, is told that even if none comes.
+func (g *gateway) judgeKey(ctx context.Context, peer identity.Peer) error {
+	if peer.Role == proof.RoleNone {
+		return nil
+	}
+	informed := g.Peers.AwaitNews(ctx)
+	switch {
+	case g.Registry.Revoked(peer.Role, peer.Name):
+		return errKeyRevoked
+	case !informed && peer.Role != proof.RoleAdmin:
+		return errKeyInDoubt
+	}
+	return nil
+}
+
+// judgingRequests passes over questions about readiness, since their answers are the news that other gateways wait for.
+func (g *gateway) judgingRequests(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var err error
+		if !vitals.AsksForNews(r) {
+			err = g.judgeKey(r.Context(), transport.PeerOf(r.Context()))
+		}
+		switch {
+		case errors.Is(err, errKeyRevoked):
+			http.Error(w, err.Error(), http.StatusForbidden)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	}
+}
+
+// judgingFrames covers links that were opened before a pause, whose frames would be read before any news.
+func (g *gateway) judgingFrames(protocols ...transport.Protocol) []transport.Protocol {
+	for i, p := range protocols {
+		protocols[i].Serve = func(ctx context.Context, conn *transport.Conn) error {
+			conn.Admit = func() error { return g.judgeKey(ctx, conn.Peer()) }
+			if err := conn.Admit(); err != nil {
+				return err
+			}
+			return p.Serve(ctx, conn)
+		}
+	}
+	return protocols
+}
