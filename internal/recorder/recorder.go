@@ -98,6 +98,10 @@ func New(parts Parts) (*Recorder, error) {
 	r.life, r.end = context.WithCancel(context.Background())
 	r.Library = library.New(r.Store, r, r.Ledger, r.Network, r.Identity)
 	r.Store.EndOf, r.Store.OnDelete = r.listedEnd, r.learnTip
+	r.Store.Sign = func(m *proof.Manifest) {
+		m.Recorder = *r.Identity.Certificate
+		r.Identity.Sign(r.Network, m)
+	}
 	spooled, err := readSpool(parts.Spool)
 	for _, seg := range spooled {
 		r.channel(seg.channel).insert(seg)

@@ -18,6 +18,7 @@ import (
 )
 
 // A feed names a wrong output until some recorder confirms that it is withdrawn. Until the store has that, each keeps it on its disk too.
+// The store may come back older. So for as long as one is fed, readers apply it too, and it is stored once more before it is confirmed.
 
 const (
 	withdrawalsFile = "withdrawals"
@@ -33,6 +34,9 @@ type withdrawals struct {
 	known map[recording.Withdrawal]bool
 	// fedSince has those of the last feed, and the group's clock when each was first fed.
 	fedSince map[playlist.WrongOutput]playlist.Time
+	// fed has the same, in each epoch. They were last made pending again at repeated.
+	fed      []recording.Withdrawal
+	repeated playlist.Time
 }
 
 func (c *channel) noteWithdrawal(w recording.Withdrawal) {
@@ -47,7 +51,7 @@ func (c *channel) noteWithdrawal(w recording.Withdrawal) {
 // may go on through one. So each is withdrawn in every epoch since its broadcast began, and in none before.
 func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 	lastFed := c.withdrawals.fedSince
-	if len(change.Withdrawals) == 0 {
+	if c.withdrawals.fed = nil; len(change.Withdrawals) == 0 {
 		c.withdrawals.fedSince = nil
 		return
 	}
@@ -56,7 +60,7 @@ func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 		wrong := playlist.WrongOutputOf(fed)
 		c.withdrawals.fedSince[wrong] = cmp.Or(lastFed[wrong], c.clock)
 		for _, epoch := range earlierEpochsSince(wrong.Broadcast, feed) {
-			c.noteWithdrawal(withdrawalIn(epoch, wrong))
+			c.withdrawals.fed = append(c.withdrawals.fed, withdrawalIn(epoch, wrong))
 		}
 		if isListed := fed.Position < change.From+uint64(len(change.Entries)); !isListed {
 			continue
@@ -66,6 +70,9 @@ func (c *channel) noteFedWithdrawals(change *playlistv1.Change, feed *v1.Feed) {
 			// A playlist keeps an entry for under a minute, but longer while its encoder is away or the ledger is down.
 			w.ListedAfter = uint64(max(feed.UnixMs-time.Hour.Milliseconds(), 0))
 		}
+		c.withdrawals.fed = append(c.withdrawals.fed, w)
+	}
+	for _, w := range c.withdrawals.fed {
 		c.noteWithdrawal(w)
 	}
 }
@@ -105,8 +112,12 @@ func (r *Recorder) withdrawalsToConfirm(c *channel) (done []playlist.WrongOutput
 		return nil
 	}
 	for wrong, since := range c.withdrawals.fedSince {
-		if since.Add(confirmAfter) <= c.clock {
+		switch due := since.Add(confirmAfter); {
+		case due <= c.withdrawals.repeated:
 			done = append(done, wrong)
+		case due <= c.clock:
+			c.withdrawals.pending, c.withdrawals.repeated = c.withdrawals.fed, c.clock
+			return done
 		}
 	}
 	return done
@@ -137,16 +148,20 @@ func encodeWithdrawals(channel recording.Channel, pending []recording.Withdrawal
 }
 
 func (r *Recorder) pendingWithdrawals(channel recording.Channel) []recording.Withdrawal {
-	pending, _ := r.Withdrawals(channel)
-	return pending
-}
-
-// Withdrawals implements library.Recorder.
-func (r *Recorder) Withdrawals(channel recording.Channel) (pending []recording.Withdrawal, heard int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if c := r.channels[channel]; c != nil {
-		return c.withdrawals.pending, len(c.withdrawals.known)
+		return c.withdrawals.pending
+	}
+	return nil
+}
+
+// Withdrawals implements library.Recorder.
+func (r *Recorder) Withdrawals(channel recording.Channel) (mayLack []recording.Withdrawal, heard int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c := r.channels[channel]; c != nil {
+		return slices.Concat(c.withdrawals.pending, c.withdrawals.fed), len(c.withdrawals.known)
 	}
 	return nil, 0
 }

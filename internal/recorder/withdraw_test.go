@@ -1,9 +1,14 @@
 package recorder_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +19,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/recording"
+	"github.com/tombola-live/tombola/internal/recording/library"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -237,4 +243,49 @@ func TestAWithdrawalIsConfirmedOnlyOnceTheStoreHasIt(t *testing.T) {
 		require.Empty(t, w.Active())
 		require.Empty(t, w.nodes[0].Progress(), "the channel is forgotten")
 	})
+}
+
+func TestWithdrawnVideoStaysOutOfALiveRecordingThatLosesItsNewestPacks(t *testing.T) {
+	for name, lose := range map[string]func(w *world, restore func()){
+		"the store comes back older": func(_ *world, restore func()) { restore() },
+		"they are damaged, and nobody remembers": func(w *world, _ func()) {
+			w.nodes[0].kill()
+			w.nodes[0].wipe()
+			w.with(func() { w.channel("a").lateWithdrawals = nil })
+			for _, key := range slices.DeleteFunc(w.keys(), func(key string) bool { return !strings.HasSuffix(key, ".pack") })[:2] {
+				w.damage(key, cutShort)
+			}
+			w.nodes[0].start()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 1, func(t *testing.T, w *world) {
+				want := []proof.Withdrawn{{Entry: 12, Rendition: "720p"}}
+				w.during(3*time.Minute, func() {
+					time.Sleep(45 * time.Second)
+					restore := w.backUpStore()
+					w.refute(1, w.recordings("a")[0].entries[12])
+					time.Sleep(3 * time.Second)
+					require.Equal(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+					lose(w, restore)
+					time.Sleep(15 * time.Second)
+					require.Regexp(t, `(?s)720p/11-.*360p/12-.*720p/13-`, w.servedPlaylist(w.nodes[0]))
+				})
+				time.Sleep(time.Hour)
+				require.Empty(t, w.Active())
+				require.Equal(t, want, w.recordings("a")[0].Manifest.Withdrawn)
+			})
+		})
+	}
+}
+
+// servedPlaylist returns what a recorder gives gateways for the top rendition of the first recording of channel "a".
+func (w *world) servedPlaylist(n *node) string {
+	of := library.Recording{Channel: refOf("a", 1).Channel, ID: w.recordings("a")[0].Manifest.ID}
+	body, err := json.Marshal(library.FileRequest{Recording: of, Name: "720p.m3u8"})
+	require.NoError(w.t, err)
+	answer := httptest.NewRecorder()
+	handler := n.Library.Handler(func(*http.Request) proof.Role { return proof.RoleGateway })
+	handler.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, library.PathPrefix+"file", bytes.NewReader(body)))
+	return answer.Body.String()
 }

@@ -21,7 +21,7 @@ type Draft struct {
 // Draft begins the next pack.
 func (t Tip) Draft() *Draft {
 	d := t.Preview()
-	d.head.Pack, d.head.Damaged = t.Pack+1, false
+	d.head.Pack, d.head.Damaged, d.head.markedWithdrawn = t.Pack+1, false, len(t.Manifest.Withdrawn)
 	d.body.pack = d.head.Pack
 	return d
 }

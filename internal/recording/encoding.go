@@ -164,7 +164,7 @@ func decodeHead(ref Ref, pack uint32, data []byte) (*Head, error) {
 		Ref: ref, Pack: pack, Manifest: *manifest, Deleted: m.Deleted, Private: m.Private, Ladder: playlist.LadderOf(m.Ladder),
 		Totals: Totals{m.StartedUnixMs, m.EndedUnixMs, m.DurationMs, m.Bytes, m.Discontinuities, m.ListedGaps, m.LostGaps},
 		Next:   Cursor{m.RestoreEpoch, proof.Position(m.NextPosition)}, LastListed: playlist.Time(m.LastListed), AnnouncedGaps: m.AnnouncedGaps,
-		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts,
+		Written: m.WrittenUnixMs, Tracks: Tracks(m.Tracks), Order: m.Order, InParts: m.InParts, lacksChecksum: m.Checksum == nil,
 	}
 	for _, p := range m.Pages {
 		h.Pages = append(h.Pages, PageRef{locationOf(p.Location), p.StartMs, p.Discontinuities})

@@ -63,6 +63,9 @@ func (s *Store) Newest(ctx context.Context, channel Channel) (newest Tip, _ erro
 		} else if err != nil {
 			return Tip{}, err
 		}
+		if err := s.correctNext(ctx, tip.Head); err != nil {
+			return Tip{}, err
+		}
 		if newest.Head == nil {
 			newest = tip
 		}
@@ -102,6 +105,11 @@ func (s *Store) soundTip(ctx context.Context, ref Ref, withOpenPage bool) (Tip, 
 	}
 	if damaged && sound.Manifest.Ready { // Only a withdrawal or a deletion can have followed, so none of it may be served.
 		sound.Head = &Head{Ref: ref, Deleted: true, Next: sound.Next, LastListed: sound.LastListed, Written: sound.Written}
+	}
+	if sound.Pack != newest && !sound.Deleted {
+		if err := s.withdrawMarked(ctx, sound.Head); err != nil {
+			return Tip{}, err
+		}
 	}
 	sound.Pack, sound.Damaged = newest, damaged
 	return sound, nil
@@ -178,6 +186,9 @@ func (s *Store) headAt(ctx context.Context, ref Ref, at Location) (*Head, error)
 		return nil, err
 	}
 	head, err := decodeHead(ref, at.Pack, data)
+	if err == nil && head.lacksChecksum {
+		err = checkWithoutChecksum(head, data, s.expected.Load().Network)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

@@ -1,17 +1,22 @@
 package recording_test
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/recording"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -93,8 +98,45 @@ func TestADamagedPackBringsNoWithdrawnVideoBack(t *testing.T) {
 }
 
 func TestALiveRecordingsDamagedPackBringsNoWithdrawnVideoBack(t *testing.T) {
-	if knownbug.Fails(t, "the video is back") {
-		return
-	}
 	require.False(t, afterADamagedWithdrawal(t, false), "the video is back")
+}
+
+func TestAFullPageOutlastsItsPack(t *testing.T) {
+	inEachStore(t, func(t *testing.T, store *recording.Store) {
+		filling := nextPack(recording.Begin(first, false), 2*proof.PageEntries+1, false)
+		require.NoError(t, store.Write(t.Context(), filling))
+		require.NoError(t, store.Write(t.Context(), nextPack(filling.Tip, 1, true)))
+		cutPack(t, store, 1, int(filling.Pages[0].Offset)+1)
+		requireEntries(t, store, first, 2*proof.PageEntries+2)
+	})
+}
+
+// badSector is a store in which the keys that end one way give I/O errors.
+type badSector struct {
+	recording.Objects
+	suffix string
+}
+
+func (b *badSector) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+	if strings.HasSuffix(key, b.suffix) {
+		return nil, 0, &fs.PathError{Op: "read", Path: key, Err: syscall.EIO}
+	}
+	return b.Objects.Read(ctx, key, offset, length)
+}
+
+func TestAnIOErrorIsDamageOnlyIfItLastsWhileTheStoreWorks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, _ := storeWith(t, 2)
+		disk := &badSector{Objects: store.Objects}
+		store.Objects = disk
+		for _, disk.suffix = range []string{"", "", "fffffffd.pack"} {
+			_, err := store.Newest(t.Context(), first.Channel)
+			require.ErrorIs(t, err, syscall.EIO)
+			time.Sleep(61 * time.Second)
+		}
+		tip, err := store.Newest(t.Context(), first.Channel)
+		require.NoError(t, err)
+		require.NoError(t, store.Write(t.Context(), nextPack(tip, 3, false)))
+		requireEntries(t, store, first, 5)
+	})
 }

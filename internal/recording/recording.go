@@ -26,6 +26,9 @@ var ErrNotFound = errors.New("no such recording")
 // ErrDamaged reports stored bytes that are not those that were written.
 var ErrDamaged = errors.New("the stored copy of this file is damaged")
 
+// isLost reports whether an error says that stored bytes are gone, as opposed to out of reach.
+func isLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotFound) }
+
 // A Channel names one in the store. A channel that is deleted and created again has another creation ID.
 type Channel struct {
 	Account, Name string
@@ -174,6 +177,10 @@ type Head struct {
 	// Order is nil unless it is a clip that was asked for with a reference.
 	Order *pb.ClipOrder
 
+	// lacksChecksum says that it was read from a pack of version 6.
+	lacksChecksum bool
+	// markedWithdrawn counts the manifest's withdrawals that the head before had too, if the head was made here.
+	markedWithdrawn int
 	// pagesAtHand has the newest pages, by index, if the head was made here.
 	pagesAtHand map[int][]Entry
 }

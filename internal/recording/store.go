@@ -11,12 +11,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	// RecordingsPrefix begins the key of every pack. It goes on with ACCOUNT/CHANNEL/CREATION/.
 	RecordingsPrefix = "v1/recordings/"
 	packSuffix       = ".pack"
+	// A network mount gives I/O errors while its server is away. Only those that last this long mean a bad sector.
+	unreadablePatience = time.Minute
 )
 
 // A Store holds recordings in a folder or an S3 bucket. Any goroutine may call it.
@@ -28,10 +34,14 @@ type Store struct {
 	EndOf func(context.Context, *Head) (End, error)
 	// OnDelete, if set, is told of each recording that Delete has marked.
 	OnDelete func(Tip)
+	// Sign, if set, signs a manifest that was changed as it was read.
+	Sign func(*proof.Manifest)
 
 	expected atomic.Pointer[Label]
 	// damagedKeys has those that have been logged.
 	damagedKeys sync.Map
+	// unreadableSince has the time of the first I/O error of each packRange that has not been read since.
+	unreadableSince sync.Map
 }
 
 // Prefix begins the keys of the channel's recordings.
@@ -81,6 +91,16 @@ func (s *Store) Page(ctx context.Context, head *Head, index int) ([]Entry, error
 	if entries := head.PageAtHand(index); entries != nil {
 		return entries, nil
 	}
+	entries, err := s.readPage(ctx, head, index)
+	if isLost(err) && index < head.FullPages() {
+		if copied, copyErr := s.readPageCopy(ctx, head, index); !isLost(copyErr) {
+			return copied, copyErr
+		}
+	}
+	return entries, err
+}
+
+func (s *Store) readPage(ctx context.Context, head *Head, index int) ([]Entry, error) {
 	at := head.Pages[index].Location
 	data, err := s.read(ctx, head.Ref, at)
 	if err != nil {
@@ -102,7 +122,23 @@ func (s *Store) Open(ctx context.Context, ref Ref, b Blob) (io.ReadCloser, error
 	return r, err
 }
 
+type packRange struct {
+	Ref
+	Location
+}
+
+// read takes an I/O error that lasts for damage.
 func (s *Store) read(ctx context.Context, ref Ref, at Location) ([]byte, error) {
+	data, err := s.readRange(ctx, ref, at)
+	if !errors.Is(err, syscall.EIO) || s.checkLabel(ctx) != nil {
+		s.unreadableSince.Delete(packRange{ref, at})
+	} else if since, _ := s.unreadableSince.LoadOrStore(packRange{ref, at}, time.Now()); time.Since(since.(time.Time)) > unreadablePatience {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return data, err
+}
+
+func (s *Store) readRange(ctx context.Context, ref Ref, at Location) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
 	r, err := s.Open(ctx, ref, Blob{Location: at})
@@ -120,6 +156,9 @@ var errStoreWentBack = errors.New("the store lacks a pack that it had taken, so 
 // Write adds a pack to its recording, and succeeds only once the right store lists it as the newest, with the one before it.
 // It fails with ErrExists if another has its name, or a later one: a deletion frees the names before its tombstone, so a late write can land there.
 func (s *Store) Write(ctx context.Context, pack *Pack) error {
+	if err := s.markWithdrawn(ctx, pack.Ref, pack.Manifest.Withdrawn[pack.markedWithdrawn:]); err != nil {
+		return err
+	}
 	if err := s.create(ctx, pack.Ref.packKey(pack.Pack), pack.parts); err != nil {
 		return err
 	}
@@ -136,6 +175,7 @@ func (s *Store) Write(ctx context.Context, pack *Pack) error {
 		case newest.followsHole: // The mark may have gone too.
 			return cmp.Or(s.MarkLive(ctx, pack.Ref), errStoreWentBack)
 		default:
+			s.copyFullPages(ctx, pack.Head)
 			return nil
 		}
 	}

@@ -42,6 +42,7 @@ func (d *Draft) Withdraw(withdrawals []Withdrawal) {
 func (h *Head) Withdrawing(more []proof.Withdrawn) *Head {
 	next := *h
 	next.Pack, next.Manifest.Withdrawn = h.Pack+1, slices.Concat(h.Manifest.Withdrawn, more)
+	next.markedWithdrawn = len(h.Manifest.Withdrawn)
 	return &next
 }
 

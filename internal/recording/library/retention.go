@@ -64,9 +64,19 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 		return err
 	}
 	written := uint64(retention.NowUnixMs)
+	ageOf := func(date uint64) time.Duration {
+		return time.Duration(retention.NowUnixMs-int64(date)) * time.Millisecond
+	}
 	return l.everyHead(ctx, channel, func(head *recording.Head, newest bool) error {
 		written = cmp.Or(head.Written, written) // One that has lost its date is older than the last one.
-		age := time.Duration(retention.NowUnixMs-int64(written)) * time.Millisecond
+		age := ageOf(written)
+		if !head.Deleted && isExpired(retention, head, age) {
+			atLeast, err := l.store.WrittenAtLeast(ctx, head)
+			if err != nil {
+				return err
+			}
+			age = min(age, ageOf(atLeast))
+		}
 		if err := l.applyRetention(ctx, retention, head, age, newest); !errors.Is(err, recording.ErrNotFound) {
 			return err
 		}
@@ -74,10 +84,14 @@ func (l *Library) sweepChannel(ctx context.Context, channel recording.Channel) e
 	})
 }
 
+func isExpired(retention *pb.GetRetentionResponse, head *recording.Head, age time.Duration) bool {
+	return retention.Days > 0 && age > time.Duration(retention.Days)*day && !head.Ref.IsClip()
+}
+
 // applyRetention takes both dates from the ledger, so that no recorder's or broadcaster's wrong clock deletes anything.
 func (l *Library) applyRetention(ctx context.Context, retention *pb.GetRetentionResponse, head *recording.Head, age time.Duration, newest bool) error {
 	channelDeleted := retention.State == pb.GetRetentionResponse_STATE_DELETED
-	expired := retention.Days > 0 && age > time.Duration(retention.Days)*day && !head.Ref.IsClip()
+	expired := isExpired(retention, head, age)
 	switch {
 	case head.Damaged && (expired || channelDeleted):
 		return l.store.Delete(ctx, head.Ref)
