@@ -1,0 +1,19 @@
+# A live recording got shorter in a split
+
+**Found by** a reading of the code, and shown in the simulation.
+
+**Cause.** Each ledger node names owners by the recorders that it hears. If each recorder reached only another node, both had [a lease](../../decisions/recording/one-recorder-shows-the-end.md), and a viewer who changed gateway could get a playlist that was a segment shorter.
+
+| Option | Why not |
+|---|---|
+| A stand-in asks the owner how far it has shown | A split may part them too |
+| Commit the owners in the money group | A full archive stops that group, and must not stop recording |
+| **A lease takes the views of most nodes** | Taken. Recorders already call every node twice a second, and each answer now says who is present |
+
+A recorder that most nodes name acts as the owner, even if the node that feeds it does not. Otherwise an owner that reached only that node would leave the channel with none.
+The fear was that each failover would wait for a second node. All stayed within the test's 4 s.
+
+**Tests.** `TestALiveRecordingIsNoShorterThoughEachRecorderReachesAnotherNode`, and two more faults in `TestALiveRecordingIsNoShorterAtAnotherGateway`.
+
+**Cost.** While no recorder has most nodes behind it, a live recording's playlist and live clips wait or get 503. So can they if the round trip to the ledger is over 0.5 s, where the limit was 0.75 s. Recording goes on in both cases.
+A node of version 6 gives no view, and counts as sharing the feed's, so the fix holds once the ledger is upgraded.
