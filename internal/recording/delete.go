@@ -44,6 +44,12 @@ func (s *Store) Delete(ctx context.Context, ref Ref) error {
 	}
 }
 
+// AbandonClip deletes one that cannot be finished, and frees its reference. It fails with ErrExists if the clip has a later head.
+func (s *Store) AbandonClip(ctx context.Context, clip Head) error {
+	clip.Order = nil
+	return s.writeTombstone(ctx, &clip)
+}
+
 // writeTombstone makes room if it must: it gives up the reserve, and then the recording's older packs.
 func (s *Store) writeTombstone(ctx context.Context, head *Head) error {
 	last := *head

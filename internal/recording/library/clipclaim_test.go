@@ -7,7 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/recording/library"
+	"github.com/tombola-live/tombola/internal/testutil/recordingtest"
 )
 
 func TestRepeatsOfARequestMakeOneClip(t *testing.T) {
@@ -38,4 +40,18 @@ func TestRepeatsOfARequestMakeOneClip(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, want, again)
 	require.Len(t, w.clips(), 2)
+}
+
+func TestARefusedClipLeavesItsReferenceFree(t *testing.T) {
+	w := newWorld(t)
+	writer := recordingtest.Begin(t, w.store, news, 1)
+	writer.Content = func(_ string, entry int) []byte {
+		return [][]byte{[]byte("no MP4 can have this"), clip.Segment(1)}[entry]
+	}
+	request := library.ClipRequest{Recording: writer.Write("ss.").Name(), Reference: "goal"}
+	_, err := w.admin.NewClip(t.Context(), request)
+	require.ErrorContains(t, err, "cannot go on past its second 0")
+	request.Start = 2
+	_, err = w.admin.NewClip(t.Context(), request)
+	require.NoError(t, err)
 }

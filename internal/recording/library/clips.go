@@ -2,6 +2,7 @@ package library
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -33,6 +34,9 @@ func (l *Library) fillClip(ctx context.Context, plan clipPlan) (Summary, error) 
 	clip, err := l.store.Tip(ctx, recording.Ref{Channel: plan.Source.Channel, Number: number})
 	if err == nil && !clip.Closed() {
 		clip, err = l.copyToClip(ctx, clip, plan)
+	}
+	if errors.As(err, new(InvalidError)) {
+		_ = l.store.AbandonClip(ctx, *clip.Head) // If that fails, the claim lapses in a minute.
 	}
 	if err != nil {
 		return Summary{}, err

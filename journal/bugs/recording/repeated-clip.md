@@ -9,3 +9,5 @@
 **Test.** `TestRepeatsOfARequestMakeOneClip`. It failed my first try with three clips for four requests at once: a folder is listed before the claim in it is, so each took the next number.
 
 **Cost.** Each request lists all of the channel's clips, and one with a reference reads the last hour's heads. A recorder of the last release ignores it. A request without one still makes a clip each time.
+
+**What the fix caused.** A tester found that a clip which was refused while its MP4 was made kept its reference for a minute, so the corrected request was refused too. Such a claim is now deleted (`TestARefusedClipLeavesItsReferenceFree`).

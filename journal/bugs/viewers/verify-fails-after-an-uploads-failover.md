@@ -10,3 +10,4 @@ To ask the first part would be more exact, but a plain playlist names no parts, 
 **Test.** `TestASignedDiscontinuityMayLackItsTagOnlyIfTheVideoRunsOn`.
 
 **Cost.** Two more fetches for each such segment. A cache can drop unnoticed a discontinuity at which the timestamps move by under 0.25 s, or one that follows no video.
+The last release did not judge a live playlist's discontinuities at all, and passes all three playlists of that test. A recording's must match its signed page exactly, as before.
