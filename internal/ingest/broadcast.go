@@ -71,6 +71,7 @@ type Broadcast struct {
 	// lastBytes is about the size of the largest recent segment.
 	lastBytes int
 	clock     captureClock
+	uncut     uncutVideo
 	stall     stallWatch
 	backlog   backlog
 	// droppedDates has those of the last segments that could not begin the broadcast.
@@ -196,7 +197,8 @@ func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	if err := b.cutter.Add(codec, frame); err != nil {
 		return err
 	}
-	return b.changeRole()
+	b.uncut.grow(time.Now(), millis(b.cutter.RemainderMs()))
+	return b.changeRole(false)
 }
 
 // Expect says which tracks the stream has declared so far. Call it inside Feed, before Add.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
@@ -79,6 +78,8 @@ type datedChunk struct {
 	// ingested is when a whole segment's 6 s began, or zero if they have not. unread is how long it had lain unread by then.
 	ingested time.Time
 	unread   time.Duration
+	// due is when a whole segment's first frame was.
+	due time.Time
 	// overlaps says that it must be a gap, since another gateway has listed its first frames.
 	overlaps bool
 }
@@ -96,6 +97,8 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 		err = b.takeOffAir(b.paceAndDate(c))
 	case b.upload.placedMs > sameCutMs:
 		err = b.passPlaced(c)
+	case b.upload.shownMs > 0:
+		err = b.passShown(c)
 	case c.Header != nil:
 		b.abandon(errAbandoned)
 		err = b.launch(b.paceAndDate(c))
@@ -119,14 +122,16 @@ func (b *Broadcast) paceAndDate(c segmenter.Chunk) datedChunk {
 		header.Channel, header.Time, header.Discontinuity = b.channel, date, header.Discontinuity || setBack
 		c.Header = &header
 	}
+	dated := datedChunk{Chunk: c}
 	if c.Last {
+		dated.due = b.uncut.cut(time.Now(), dated.length())
 		b.clock.end(c.Ms)
 		b.unpacedMs += int(max(c.Ms, minCostMs))
 	}
 	if c.Header != nil {
 		b.keepPace()
 	}
-	return datedChunk{Chunk: c}
+	return dated
 }
 
 func (b *Broadcast) keepPace() {
@@ -263,6 +268,7 @@ func (b *Broadcast) trailer(f *Flight, c datedChunk) segment.Trailer {
 	// The segment before may have been lost since this one began.
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
 	f.unread = c.unread
+	b.activity.lastCut.Store(&cutSegment{f.header.Broadcast, f.header.Position, earliest(c.due.Add(length), ingested)})
 	b.unanswered.Sent(f.name(), ingested)
 	end := segment.Trailer{Ingested: ingested}
 	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}
@@ -295,7 +301,7 @@ func (b *Broadcast) ingested(length time.Duration) (_ time.Time, unread time.Dur
 	case b.due.After(now.At):
 		return now.At, 0
 	}
-	return slices.MaxFunc([]time.Time{b.upload.arrived, b.due}, time.Time.Compare), b.upload.unread
+	return latest(b.upload.arrived, b.due), b.upload.unread
 }
 
 // seal tells a flight that its stream has ended.

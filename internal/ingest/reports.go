@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/process/pause"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file reports all of a process's streams to the ledger in one call, and gives each standby its answer.
@@ -58,6 +59,14 @@ type activity struct {
 	reading atomic.Bool
 	// gotFrame says that one has come since the last report.
 	gotFrame atomic.Bool
+	lastCut  atomic.Pointer[cutSegment]
+}
+
+// A cutSegment has ended on air. endDue is when its last frame was due from the encoder.
+type cutSegment struct {
+	broadcast uint64
+	position  proof.Position
+	endDue    time.Time
 }
 
 // startReports returns nil if the broadcast cannot be reported, and so cannot be a standby.
@@ -195,11 +204,15 @@ func (e *reported) ended(status *pb.AirStatus) bool {
 
 func (e *reported) report() *pb.EncoderReport {
 	e.sequence, e.lastBroadcast, e.unreported = e.sequence+1, e.broadcast.Number(), 0
-	return &pb.EncoderReport{
+	report := &pb.EncoderReport{
 		Channel: e.request.Channel, Id: e.id, Sequence: e.sequence, Broadcast: e.lastBroadcast, SilentMs: uint32(e.flow.Silent.Milliseconds()),
 		Backup: e.request.Backup, Protocol: e.request.Protocol, Remote: e.request.Remote, Frequent: e.frequent,
 		EndedBefore: uint64(e.broadcast.endedBefore()), BurstMs: uint32(e.flow.Burst.Milliseconds()),
 	}
+	if cut := e.broadcast.activity.lastCut.Load(); cut != nil && cut.broadcast == report.Broadcast {
+		report.CutBefore, report.SinceCutDueMs = uint64(cut.position+1), uint32(max(time.Since(cut.endDue), 0).Milliseconds())
+	}
+	return report
 }
 
 func (e *reported) observe(status *pb.AirStatus) {
@@ -216,7 +229,7 @@ func (e *reported) observe(status *pb.AirStatus) {
 		cue := e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Flow: e.flow}, status)
 		// Any other standby waits for a frame, which shows that it is alive. By this one's next, its spares would be too old.
 		if b.standby.cue.Store(&datedCue{cue, now}); cue != nil && e.flow.BetweenBursts() {
-			go b.ifWaiting(func() { b.Feed(b.changeRole) })
+			go b.changeRoleBetweenBursts()
 		}
 	}
 }

@@ -38,8 +38,8 @@ func (b *Broadcast) Await(wait func()) {
 	b.activity.reading.Store(true)
 	defer b.activity.reading.Store(false)
 	defer func() { w.waited = b.server.awakeSince(began) }()
-	// A stream that is ahead of real time has most of a segment in the cutter, though none has begun.
-	mayStall := b.InSegment() || b.onAir && !b.realTime
+	// After a burst, most of a segment is in the cutter, though none has begun.
+	mayStall := b.InSegment() || b.onAir && b.uncut.length > 0
 	if !mayStall && !b.standby.active.Load() {
 		wait()
 		return

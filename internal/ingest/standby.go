@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
@@ -26,12 +25,12 @@ import (
 const (
 	// BackupApp takes the place of "live" in a backup's RTMP URL, and begins its SRT stream id.
 	BackupApp = "backup"
-	// maxSpares cover the longest that a failure takes to show. One that is spareLife old has no time left to be listed.
-	maxSpares, spareLife = 4, deadlines.Gap - time.Second
+	// maxSpares cover a relay's longest burst. A standby that sends evenly keeps four, since no frame of an older one could be listed.
+	maxSpares = 7
 	// A standby is previewed at each discontinuity, and after previewEvery segments, since the channel's caps may change.
 	previewEvery = 30
-	// A primary waits for at most keyframeSegments for one that begins with a keyframe.
-	keyframeSegments = 6
+	// A burst has been read once input has been awaited for burstOver.
+	burstOver = 30 * time.Millisecond
 )
 
 var (
@@ -54,10 +53,8 @@ type standbyState struct {
 	// displaced is the number of a broadcast from which it must step down.
 	displaced atomic.Uint64
 
-	spares []datedChunk // whole, and oldest first
+	spares spareSegments
 	memory *budget.Hold
-	// sinceKeyframe counts its segments in a row that did not begin with a keyframe.
-	sinceKeyframe int
 	// untilPreview counts those that need none.
 	untilPreview atomic.Int32
 	// moving says that NoteMove has been called.
@@ -96,16 +93,14 @@ func (b *Broadcast) keepSpare(c datedChunk) error {
 	b.startDeadline(&c)
 	b.expectMore()
 	s := &b.standby
-	if s.sinceKeyframe++; c.Header.LeadIn == 0 {
-		s.sinceKeyframe = 0
-	}
 	go b.checkKey()
 	if s.untilPreview.Add(-1) < 0 || c.Header.Discontinuity {
 		s.untilPreview.Store(previewEvery)
 		go b.previewSpare(c.Chunk)
 	}
 	s.spares = append(s.spares, c)
-	s.spares = slices.Delete(s.spares, 0, max(len(s.spares)-maxSpares, 0))
+	kept := min(len(s.spares.since(c.ingested.Add(-spareLife-longestSegment))), maxSpares)
+	s.spares = slices.Delete(s.spares, 0, len(s.spares)-kept)
 	bytes := 0
 	for _, spare := range s.spares {
 		bytes += cap(spare.Data)
@@ -134,16 +129,22 @@ func (b *Broadcast) previewSpare(spare segmenter.Chunk) {
 }
 
 // changeRole acts on what other goroutines have decided. Call it inside Feed, but not inside the cutter.
-func (b *Broadcast) changeRole() error {
+func (b *Broadcast) changeRole(betweenBursts bool) error {
 	b.stepDownIfDisplaced()
 	if !b.standby.active.Load() {
 		return nil
 	}
 	cue := b.standby.cue.Load()
-	if cue == nil || cue.Cue == nil || time.Since(cue.at) >= standby.Pause {
+	if cue == nil || cue.Cue == nil || time.Since(cue.at) >= standby.Pause || cue.AfterBurst && !betweenBursts {
 		return nil
 	}
-	spares := b.standby.sparesFor(cue)
+	if betweenBursts && b.uncut.due.Add(b.uncut.length).After(cue.From) {
+		b.endSegment() // Or the end of the burst would wait for the next.
+	}
+	spares := b.standby.spares.since(cue.at.Add(-standby.Pause))
+	if !cue.From.IsZero() {
+		spares = b.standby.spares.from(cue.From, b.uncut.due)
+	}
 	if len(spares) == 0 {
 		return nil
 	}
@@ -164,21 +165,18 @@ func (b *Broadcast) changeRole() error {
 	return nil
 }
 
-// sparesFor returns the segments to go on air with, or none if the next must be waited for.
-func (s *standbyState) sparesFor(cue *datedCue) []datedChunk {
-	since := cue.at.Add(-cue.Missed)
-	first := slices.IndexFunc(s.spares, func(spare datedChunk) bool {
-		return spare.ingested.After(since) && time.Since(spare.ingested) < spareLife
+// changeRoleBetweenBursts is changeRole for a standby that waits for its next burst. Any goroutine may call it.
+func (b *Broadcast) changeRoleBetweenBursts() {
+	b.ifWaiting(func() {
+		if time.Since(b.stall.since) >= burstOver {
+			b.Feed(func() error { return b.changeRole(true) })
+		}
 	})
-	needsKeyframe := cue.Reason == playlist.Failback && s.sinceKeyframe < keyframeSegments
-	if first < 0 || needsKeyframe && s.spares[first].Header.LeadIn != 0 {
-		return nil
-	}
-	return s.spares[first:]
 }
 
 func (b *Broadcast) launchSpares(spares []datedChunk) error {
 	b.endStandby()
+	b.clock.last = max(b.clock.last, int64(spares[len(spares)-1].Header.Time))
 	for _, spare := range spares {
 		if err := b.held.Grow(len(spare.Data)); err != nil {
 			return err

@@ -43,6 +43,8 @@ type uploadFeed struct {
 	resumed bool
 	// placedMs is how much more of the file has positions from an earlier owner.
 	placedMs uint32
+	// shownMs is how much more of it a backup has shown.
+	shownMs uint32
 }
 
 // An uploadPart says which upload a flight's segment is from. That is final once described is closed, a moment after the segment's end.
@@ -112,7 +114,7 @@ func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, fro
 	cut := false
 	b.Feed(func() error { err := b.cutter.AddUpload(u, from); cut = err == nil; return Malformed(err) })
 	feed.describe(cut)
-	if feed.arrived, feed.onFlight = (time.Time{}), nil; !cut {
+	if feed.arrived, feed.onFlight, feed.shownMs = (time.Time{}), nil, 0; !cut {
 		err = context.Cause(b.ctx)
 	}
 	return err

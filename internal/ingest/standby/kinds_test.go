@@ -1,6 +1,7 @@
 package standby_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -77,6 +78,22 @@ func (s *story) lostVideo() (lost time.Duration) {
 	return lost
 }
 
+// repeatedVideo returns the furthest that the playlist goes back in the video.
+func (s *story) repeatedVideo() (repeated time.Duration) {
+	listed, _ := s.history()
+	slices.SortFunc(listed, func(a, b listing) int { return cmp.Compare(a.position, b.position) })
+	for i, l := range listed[1:] {
+		repeated = max(repeated, listed[i].sender.capturedAt(listed[i].from).Add(listed[i].length).Sub(l.sender.capturedAt(l.from)))
+	}
+	return repeated
+}
+
+func (s *story) requireSeamless() {
+	s.t.Helper()
+	require.Zero(s.t, s.lostVideo(), videoWasLost)
+	require.LessOrEqual(s.t, s.repeatedVideo(), 2*time.Second, "too much was shown twice")
+}
+
 // outage ends with a new leader, which the backup's process is the last to find.
 func (s *story) outage(longest time.Duration) {
 	lasting(s.upTo(longest), s.down.Store)
@@ -89,7 +106,7 @@ func TestAStandbyGoesOnFromEverySenderThatFinishes(t *testing.T) {
 		s.primary.end(ingest.ErrFinished)
 		time.Sleep(30 * time.Second)
 		s.requireOnAir(s.backup)
-		require.Zero(s.t, s.lostVideo())
+		s.requireSeamless()
 		require.False(s.t, s.primary.connected())
 		require.NoError(s.t, s.primary.cause)
 
@@ -150,14 +167,10 @@ func TestAStandbyGoesOnFromEverySenderThatFails(t *testing.T) {
 				fail(s.primary)
 				time.Sleep(50 * time.Second)
 				s.requireOnAir(s.backup)
-				// These show as dead only when some of the missed video is too old to list. See lostvideo_test.go.
-				switch {
-				case s.primary.protocol == ingest.ProtocolHTTP, s.primary.bare:
-					require.Less(s.t, s.lostVideo(), 2*s.primary.burst+5*time.Second+s.backup.burst)
-				case s.primary.burst > 0 && name == "loses its process":
-					require.Less(s.t, s.lostVideo(), time.Second)
-				default:
-					require.Zero(s.t, s.lostVideo())
+				if s.requireTimely(); s.primary.burst > deadlines.Gap { // See TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo.
+					require.Less(s.t, s.lostVideo(), 2*s.primary.burst+5*time.Second)
+				} else {
+					s.requireSeamless()
 				}
 			})
 		})
@@ -172,7 +185,7 @@ func TestAPrimaryReturnsFromEveryBackup(t *testing.T) {
 		s.primary = s.connectAs(s.primary.kind, "primary", primary)
 		time.Sleep(standby.SteadyAfter + 25*time.Second)
 		s.requireOnAir(s.primary)
-		require.LessOrEqual(s.t, s.lostVideo(), max(s.backup.burst-deadlines.Gap, 0)) // See lostvideo_test.go.
+		s.requireSeamless()
 		require.True(s.t, s.backup.connected())
 	})
 }
@@ -190,7 +203,7 @@ func TestASwitchFromASenderWithMoreLatencyLosesNoVideo(t *testing.T) {
 				s.primary = s.connectAs(s.primary.kind, "primary", primary)
 				time.Sleep(standby.SteadyAfter + 10*time.Second)
 				s.requireOnAir(s.primary)
-				require.Zero(s.t, s.lostVideo())
+				s.requireSeamless()
 			})
 		}
 	}

@@ -12,44 +12,78 @@ import (
 
 const videoWasLost = "the backup had video that was never listed"
 
-// lostAfter returns the video that is lost if a primary fails just before it would have sent again.
-func lostAfter(t *testing.T, k kind, fail func(*encoder)) (lost time.Duration) {
-	simulate(t, func(_ *testing.T, n *network) {
-		first := n.connectAs(k, "primary", primary)
-		time.Sleep(2*segmentLength + 200*time.Millisecond)
-		n.connectAs(stream, "backup", backup)
-		time.Sleep(10*segmentLength - 210*time.Millisecond)
-		fail(first)
-		time.Sleep(50 * time.Second)
-		lost = (&story{network: n}).lostVideo()
-	})
-	return lost
+// atEveryPhase has a primary fail just before it would have sent again, wherever in its own segment the backup then is.
+func atEveryPhase(t *testing.T, k kind, fail func(*encoder)) {
+	for phase := 30 * time.Millisecond; phase < segmentLength; phase += 170 * time.Millisecond {
+		simulate(t, func(_ *testing.T, n *network) {
+			first := n.connectAs(k, "primary", primary)
+			time.AfterFunc(max(k.burst, segmentLength)*12-10*time.Millisecond, func() { fail(first) })
+			time.Sleep(k.burst + 2*segmentLength + phase)
+			n.connectAs(stream, "backup", backup)
+			time.Sleep(max(k.burst, segmentLength)*12 + 30*time.Second)
+			s := &story{network: n}
+			s.requireStarts("primary", "backup")
+			s.requireTimely()
+			s.requireSeamless()
+		})
+	}
 }
 
+func crash(e *encoder) { e.end(io.ErrUnexpectedEOF) }
+
+func fallSilent(e *encoder) { e.silent.Store(true) }
+
 func TestAFailoverFromADeadUploaderLosesNoVideo(t *testing.T) {
-	if !knownbug.Fails(t, videoWasLost) {
-		require.Zero(t, lostAfter(t, uploader(segmentLength), func(e *encoder) { e.end(io.ErrUnexpectedEOF) }), videoWasLost)
-	}
+	atEveryPhase(t, uploader(segmentLength), crash)
+	atEveryPhase(t, uploader(2*segmentLength), crash)
 }
 
 func TestAFailoverFromASilentPushLosesNoVideo(t *testing.T) {
-	if !knownbug.Fails(t, videoWasLost) {
-		require.Zero(t, lostAfter(t, pushed, func(e *encoder) { e.silent.Store(true) }), videoWasLost)
-	}
+	atEveryPhase(t, pushed, fallSilent)
 }
 
 func TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo(t *testing.T) {
+	atEveryPhase(t, relay(segmentLength), func(e *encoder) { e.cutOff.Store(true) })
+}
+
+func TestAFailoverFromAStreamThatFellBehindLosesNoVideo(t *testing.T) {
+	atEveryPhase(t, stream, func(e *encoder) {
+		e.halfSpeed.Store(true)
+		time.Sleep(7 * time.Second)
+		crash(e)
+	})
+}
+
+func TestAFrozenRelaysLastBurstIsListed(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		relayed := n.connectAs(relay(segmentLength), "primary", primary)
+		time.Sleep(5*segmentLength + time.Second)
+		fallSilent(relayed)
+		time.Sleep(30 * time.Second)
+		listed, _ := n.history()
+		require.Greater(t, listed[len(listed)-1].from+listed[len(listed)-1].length, 5*segmentLength-200*time.Millisecond)
+	})
+}
+
+// No node can tell the marked stories below from others that need the opposite. See journal/decisions/ingest/where-a-standby-begins.md.
+
+func TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo(t *testing.T) {
 	if !knownbug.Fails(t, videoWasLost) {
-		require.Zero(t, lostAfter(t, relay(segmentLength), func(e *encoder) { e.cutOff.Store(true) }), videoWasLost)
+		atEveryPhase(t, uploader(4*segmentLength), crash)
 	}
 }
 
 func TestAFailoverFromASilentRelayThatLagsLosesNoVideo(t *testing.T) {
+	if knownbug.Fails(t, videoWasLost) {
+		return
+	}
 	lagging := relay(segmentLength)
 	lagging.latency = 4 * time.Second
-	if !knownbug.Fails(t, videoWasLost) {
-		require.Zero(t, lostAfter(t, lagging, func(e *encoder) { e.silent.Store(true) }), videoWasLost)
-	}
+	withPair(t, lagging, stream, 0, func(s *story) {
+		fallSilent(s.primary)
+		time.Sleep(50 * time.Second)
+		s.requireSeamless()
+	})
 }
 
 func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
@@ -64,23 +98,11 @@ func TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo(t *testing.T) {
 }
 
 func TestAReturnEarlyInARelaysLongBreakLosesNoVideo(t *testing.T) {
-	if knownbug.Fails(t, videoWasLost) {
-		return
-	}
 	simulate(t, func(t *testing.T, n *network) {
 		n.connectAs(relay(10*time.Second), "backup", backup)
 		time.Sleep(32 * time.Second)
 		n.connectAs(stream, "primary", primary)
 		time.Sleep(50 * time.Second)
 		require.Zero(t, (&story{network: n}).lostVideo(), videoWasLost)
-	})
-}
-
-// Until its next file comes, this uploader looks just like the dead one above.
-func TestNoStandbyFencesAnUploaderWhoseKeyframeIsLate(t *testing.T) {
-	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {
-		lasting(8*time.Second, s.primary.silent.Store)
-		time.Sleep(15 * time.Second)
-		s.requireStarts("primary")
 	})
 }

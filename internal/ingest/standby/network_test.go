@@ -59,9 +59,10 @@ type listing struct {
 	at      time.Time
 	length  time.Duration
 	// Its first frame is so far into the stream of its sender, and was given this date.
-	sender *encoder
-	from   time.Duration
-	date   time.Time
+	sender   *encoder
+	from     time.Duration
+	date     time.Time
+	position proof.Position
 }
 
 func simulate(t *testing.T, story func(*testing.T, *network)) {
@@ -260,7 +261,7 @@ func (e *encoder) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, 
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.listed = append(e.listed, listing{
-		e.name, time.Now(), time.Duration(seg.DurationMs) * time.Millisecond, e, time.Duration(first) * time.Millisecond, time.UnixMilli(int64(s.Header.Time)),
+		e.name, time.Now(), time.Duration(seg.DurationMs) * time.Millisecond, e, time.Duration(first) * time.Millisecond, time.UnixMilli(int64(s.Header.Time)), s.Header.Position,
 	})
 	return ingest.Result{}, nil
 }

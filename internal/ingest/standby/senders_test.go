@@ -69,6 +69,8 @@ type encoder struct {
 	// cutOff is its process's loss of every gateway. To the others, that is its death.
 	silent, cutOff atomic.Bool
 	pauses         pauses
+	// awaitsKeyframe has it go on making video, and send none. With halfSpeed, its uplink carries only half of what it makes.
+	awaitsKeyframe, halfSpeed atomic.Bool
 	// losesAnswers has its calls take effect, but fail. congested fails only its reports and questions.
 	losesAnswers, congested atomic.Bool
 	// losesNextAnswer cuts it off once a start has taken effect. overLimit fails its previews.
@@ -167,11 +169,15 @@ func (e *encoder) send(ctx context.Context, write func([]byte)) {
 			if e.segmentBytes == twentyFrames {
 				next = filler.FrameEnd(data, at)
 			}
-			unsent, at, made = append(unsent, data[at:next]...), next, made+step
-			if made%max(e.burst, step) == 0 {
+			unsent, made = append(unsent, data[at:next]...), made+step
+			if half := (next - at) / 2; e.halfSpeed.Load() {
+				write(unsent[:half:half])
+				unsent = unsent[half:]
+			} else if made%max(e.burst, step) == 0 && !e.awaitsKeyframe.Load() {
 				write(unsent)
 				unsent = nil
 			}
+			at = next
 		}
 	}
 	<-ctx.Done()

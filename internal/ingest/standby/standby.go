@@ -20,7 +20,8 @@ const (
 	SilentAfter = 3 * time.Second
 	// LostAfter is how long its process may send no report. It is shorter, because up to 2 s of video are lost with a process.
 	LostAfter = 1500 * time.Millisecond
-	// PublisherReportEvery is how often a publisher reports an encoder that has no standby, if at all. It may show no pulse for publisherLostAfter.
+	// PublisherReportEvery is how often a publisher reports an encoder that has no standby, if at all. It may show no pulse for publisherLostAfter,
+	// as may any sender whose pulses are its segments. After a longer wait, the standby's copy of the next could not be listed.
 	PublisherReportEvery = 2 * time.Second
 	publisherLostAfter   = 5 * time.Second
 	// HoldFor is how long after a takeover newcomers become standbys.
@@ -33,7 +34,7 @@ const (
 	outageGrace = playlist.RosterFillsIn
 	// ReliefWithin is how long a sender that has finished keeps the playlist open for a standby, which may send that much at a time.
 	ReliefWithin = playlist.OffAir
-	// keyframeWait is how much longer than the last an uploader's next file may be.
+	// keyframeWait is how much longer than the last an uploader's next file may be, unless all have been short.
 	keyframeWait = 10 * time.Second
 	// longestBurst is the most video that a relay sends at a time.
 	longestBurst = 10 * time.Second
@@ -97,12 +98,15 @@ func (f *Flow) even() bool { return f.flowing > 2*Pause }
 func (f *Flow) BetweenBursts() bool { return f.Burst > 0 && f.Silent <= f.Burst+Pause }
 
 // excusedBreak returns how long a sender in bursts may be silent beside this standby. Its usual breaks make it give way only to one that sends evenly.
-// A new one lacks the video since the last burst, so it waits for the next while its own first segment can still be listed.
+// A new one lacks the video since the last burst, so it waits for the next until that is due.
 func (f *Flow) excusedBreak(s *pb.AirStatus) time.Duration {
-	if f.even() && f.Steady >= deadlines.Gap {
-		return 0
+	switch {
+	case !f.even() || f.Steady < deadlines.Gap:
+		return ms(s.BurstMs) * 3 / 2 // A relay that has just missed a segment asks again after half of one.
+	case f.Steady < ms(s.SilentMs)+SilentAfter:
+		return ms(s.BurstMs) - Pause/2
 	}
-	return ms(s.BurstMs) * 3 / 2 // A relay that has just missed a segment asks again after half of one.
+	return 0
 }
 
 func ms(n uint32) time.Duration { return time.Duration(n) * time.Millisecond }
@@ -114,7 +118,7 @@ func lostAfter(s *pb.AirStatus) time.Duration {
 		return SilentAfter
 	case s.Reports:
 		return LostAfter
-	case s.Uploaded:
+	case s.Uploaded && !s.FrequentUploads:
 		return max(playlist.OffAir, ms(s.UploadMs)+keyframeWait)
 	}
 	return publisherLostAfter
@@ -151,8 +155,10 @@ func MayRelieve(s *pb.AirStatus) bool {
 type Cue struct {
 	Reason   playlist.Reason
 	Replaces uint64
-	// Missed is how much of the latest video the channel has not had.
-	Missed time.Duration
+	// From is when the frame was due that it should begin with. It is zero for a channel that has long been off air, whose viewers wait for nothing.
+	From time.Time
+	// AfterBurst says that it must first read to the end of a burst, which alone shows when the frames in that were due.
+	AfterBurst bool
 }
 
 // A Watch is one standby's view of the sender on air. Its zero value is ready.
@@ -164,6 +170,7 @@ type Watch struct {
 	inTouch, graceUntil time.Time
 	// From firstSurplus to lastSurplus, statuses called it one too many without a Pause.
 	firstSurplus, lastSurplus time.Time
+	videoEnd                  videoEnd
 }
 
 // Surplus takes each status, and reports whether the standby with this id is one too many. It may seem so for a while
@@ -192,47 +199,34 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		w.broadcast, w.pulse, w.changed = s.Broadcast, s.Pulse, now
 	}
 	w.answered = now
+	end := w.videoEnd.observe(now, s)
 
 	// Both may share a source or an uplink, so a stall that the standby has had too is no failure of the other.
 	patience := lostAfter(s)
 	if s.Frequent {
 		patience = max(patience, e.stall+Pause)
 	} else if !s.Reports {
-		patience += max(e.stall, e.Burst)
+		patience += e.stall
+		if cutLate := now.Sub(end) - ms(s.SinceSegmentMs); !s.Uploaded && s.SincePulseMs == s.SinceSegmentMs {
+			patience -= min(cutLate, publisherLostAfter-SilentAfter) // Its silence began before it ended that segment.
+		}
 	}
 	lost := now.Sub(w.changed) >= patience && !now.Before(w.graceUntil)
 	// A new standby has had no break yet. If it sends in bursts too, its first is over within a Pause.
 	silent := ms(s.SilentMs) >= max(SilentAfter, max(e.stall, e.excusedBreak(s))+Pause) && now.Sub(w.inTouch) >= Pause
 	switch {
 	case s.Over || lost || silent && !s.AwaitsSegment:
-		return &Cue{playlist.Failover, s.Broadcast, missed(s)}
+		return e.cue(playlist.Failover, s, end)
 	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= failbackAfter(s):
-		return &Cue{playlist.Failback, s.Broadcast, missed(s)}
+		return e.cue(playlist.Failback, s, end)
 	}
 	return nil
 }
 
-// failbackAfter is how long a primary must have been steady. It waits for the end of a backup's burst, when that has the least unsent.
+// failbackAfter is how long a primary must have been steady. It waits for the end of a backup's segment, or of its burst.
 func failbackAfter(s *pb.AirStatus) time.Duration {
-	if s.BurstMs > 0 && (s.SilentMs == 0 || ms(s.SilentMs) > Pause) {
+	if !justEndedSegment(s) || s.BurstMs > 0 && (s.SilentMs == 0 || ms(s.SilentMs) > Pause) {
 		return SteadyAfter + 2*longestBurst
 	}
 	return SteadyAfter
-}
-
-// behind is how much later than a standby's the same frame may come from the sender on air, as by SRT's latency.
-// Nothing bounds that for a relay, so it is all that can be listed.
-func behind(s *pb.AirStatus) time.Duration {
-	if s.BurstMs > 0 {
-		return deadlines.Gap
-	}
-	return Pause
-}
-
-// missed is only the newest segment for a channel that has long been off air, whose viewers wait for nothing.
-func missed(s *pb.AirStatus) time.Duration {
-	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
-		return ReportEvery
-	}
-	return ms(max(s.SilentMs, s.SinceSegmentMs)) + behind(s)
 }

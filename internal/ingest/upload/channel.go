@@ -310,6 +310,17 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 	if f.leftover && !c.history.wantsLeftover(v, f.arrival.at) {
 		return reply{}, refuseLeftover(confirmed)
 	}
+	if o := c.history.standbyOf(f, v); o != nil {
+		taken, err := c.standBy(f, o, confirmed)
+		if f.noBackup = errors.Is(err, ingest.ErrNoBackup); !f.noBackup {
+			return taken, err
+		}
+	}
+	return c.carryOutInTurn(f, v, earlier, confirmed)
+}
+
+// carryOutInTurn is carryOut for a file that may have to wait for others.
+func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed bool) (reply, error) {
 	if err := c.awaitRivals(f, v, confirmed); err != nil {
 		return reply{}, err
 	}
@@ -341,7 +352,7 @@ func (c *channel) carryOut(f *file, confirmed bool) (reply, error) {
 	case joins:
 		return c.join(f)
 	}
-	return c.start(f)
+	return c.start(f, nil)
 }
 
 // awaitRivals returns nil once a file need not wait to be told apart from another sender's.

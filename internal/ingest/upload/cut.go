@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -15,7 +16,7 @@ import (
 const lastUpload = 5 * time.Second
 
 // start begins a new broadcast with a file. One that is running is closed only if that succeeds.
-func (c *channel) start(f *file) (reply, error) {
+func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
 	request := f.broadcastRequest()
 	if err := c.server.PreviewUpload(f.ctx, &request, &f.frames); err != nil {
 		c.history.refused = &f.described
@@ -25,7 +26,7 @@ func (c *channel) start(f *file) (reply, error) {
 		request.Flaw = nil // A film that is sent again has shown that it can stay on air.
 	}
 	c.awaitPositions()
-	err := c.attach(func() (*ingest.Broadcast, error) { return c.server.Begin(context.Background(), request) })
+	err := c.attach(func() (*ingest.Broadcast, error) { return c.begin(f, request, cue) })
 	switch {
 	case errors.Is(err, playlist.ErrNotOwner):
 		return reply{}, errMoved

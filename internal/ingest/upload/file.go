@@ -40,6 +40,9 @@ type file struct {
 	lastCall time.Time
 	// contended says that it has waited for the channel while another sender was on air.
 	contended bool
+	// standby is set if its sender may be one. noBackup says that the sender which replaced its own has proved to be no backup.
+	standby  *ingest.StandbyFile
+	noBackup bool
 	// awaitedSince is when the read began that now waits for its sender, on that clock. It is nil if none does.
 	awaitedSince atomic.Pointer[time.Time]
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -52,6 +53,7 @@ type outsider struct {
 	// It stays out until the sender on air is overdue. If it was replaced, it stays out until that has stopped.
 	// If `channel end` has ordered it off, it stays out until it has paused itself for playlist.OffAir.
 	replaced, ordered bool
+	standby           ingest.UploadStandby
 }
 
 // run returns the entries of the newest broadcast.

@@ -19,6 +19,10 @@ const (
 	MaxStandbys = 4
 	// maxEncoders bounds the standbys that are noted for a channel.
 	maxEncoders = 16
+	// A status has the lengths of lastSegments, which cover a relay's longest burst.
+	lastSegments = 6
+	// Uploads are frequent once there have been fewestUploads, and none that is remembered was longer than shortUpload.
+	fewestUploads, shortUpload = 3, 4200 * time.Millisecond
 )
 
 // A Roster is a leader's notes on a group's encoders. It judges nothing, and is not replicated: a new leader's fills
@@ -147,6 +151,9 @@ func (r *Roster) addSender(now time.Time, m *Machine, s *pb.AirStatus) {
 			s.Over, s.Frequent = s.Over || report.Gone && !report.Moving, s.Frequent || report.Frequent
 			s.SincePulseMs = min(s.SincePulseMs, uint32(now.Sub(report.at).Milliseconds()))
 			s.BurstMs = max(s.BurstMs, report.BurstMs)
+			if report.CutBefore != 0 {
+				s.CutBefore, s.SinceCutDueMs = report.CutBefore, report.SinceCutDueMs+uint32(now.Sub(report.at).Milliseconds())
+			}
 			s.AwaitsSegment = s.AwaitsSegment || m.channels[s.Channel].lacksSegmentBefore(proof.Position(report.EndedBefore))
 		}
 	}
@@ -179,13 +186,60 @@ func (m *Machine) airStatus(channel string) *pb.AirStatus {
 	s.Backup, s.Reports, s.Reason = newest.Backup, newest.Reports, uint32(newest.Reason)
 	s.Uploaded = ch.uploadLog.broadcast == ch.broadcast.Number
 	s.Pulse, s.SincePulseMs, s.SinceSegmentMs = uint64(ch.heard), since(ch.heard), since(ch.heard)
-	if records := ch.uploadLog.records; s.Uploaded && len(records) > 0 {
-		last := &records[len(records)-1]
-		s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), Silence).Milliseconds())
-		s.SinceSegmentMs = max(s.SinceSegmentMs, since(last.arrived)) // A long file's segments are opened one by one.
+	if s.Uploaded && len(ch.uploadLog.records) > 0 {
+		addUploads(s, ch.uploadLog.records, since)
 	}
+	s.VideoBefore, s.LastSegmentsMs = ch.lastVideo()
 	if ch.senders.takenOver != 0 {
 		s.SinceTakeoverMs = since(ch.senders.takenOver)
 	}
 	return s
+}
+
+// addUploads adds what an uploader cannot report.
+func addUploads(s *pb.AirStatus, records []storedUpload, since func(Time) uint32) {
+	last, before := &records[len(records)-1], &records[max(len(records)-2, 0)]
+	s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), Silence).Milliseconds())
+	s.SinceSegmentMs = max(s.SinceSegmentMs, since(last.arrived)) // A long file's segments are opened one by one.
+	s.FrequentUploads = last.File.Hash == 0 || onlyShortUploads(records)
+	s.CutBefore, s.SinceCutDueMs = uint64(last.Next), since(last.arrived)
+	if before.Broadcast == last.Broadcast && last.File.Begin.Sub(before.File.End).Abs() < sameMoment {
+		// A file that has waited for the one before is dated by its turn.
+		s.SinceCutDueMs = max(s.SinceCutDueMs, max(since(before.arrived), s.UploadMs)-s.UploadMs)
+	}
+}
+
+// onlyShortUploads judges the sender of the last record.
+func onlyShortUploads(records []storedUpload) bool {
+	short := 0
+	for i := range records {
+		switch f := &records[i].File; {
+		case f.Sender != records[len(records)-1].File.Sender:
+		case f.End.Sub(f.Begin) > shortUpload:
+			return false
+		default:
+			short++
+		}
+	}
+	return short >= fewestUploads
+}
+
+// lastVideo returns a status's VideoBefore and LastSegmentsMs.
+func (ch *channel) lastVideo() (before uint64, lengthsMs []uint32) {
+	for p := ch.next(); p > ch.shown.oldest() && len(lengthsMs) < lastSegments; p-- {
+		var info entryInfo
+		if s := ch.slot(p - 1); s != nil {
+			info = entryInfo{durationMs: s.entry.DurationMs, discontinuity: s.entry.Discontinuity, gap: !s.opened() || s.decided && s.entry.Gap()}
+		} else {
+			info = ch.shown.infos[p-1-ch.shown.oldest()]
+		}
+		if info.gap && before == 0 {
+			continue
+		}
+		if before = max(before, uint64(p)); info.gap || info.discontinuity {
+			break
+		}
+		lengthsMs = append(lengthsMs, info.durationMs)
+	}
+	return before, lengthsMs
 }

@@ -50,7 +50,10 @@ type EncoderReport struct {
 	// The position after its newest whole segment, or 0 if it waits for no decision on one.
 	EndedBefore uint64 `protobuf:"varint,13,opt,name=ended_before,json=endedBefore" json:"ended_before,omitempty"`
 	// Its last break, if it sends in bursts.
-	BurstMs       uint32 `protobuf:"varint,14,opt,name=burst_ms,json=burstMs" json:"burst_ms,omitempty"`
+	BurstMs uint32 `protobuf:"varint,14,opt,name=burst_ms,json=burstMs" json:"burst_ms,omitempty"`
+	// The position after the last segment that it has cut, or 0, and how long ago that segment's end was due from the encoder.
+	CutBefore     uint64 `protobuf:"varint,15,opt,name=cut_before,json=cutBefore" json:"cut_before,omitempty"`
+	SinceCutDueMs uint32 `protobuf:"varint,16,opt,name=since_cut_due_ms,json=sinceCutDueMs" json:"since_cut_due_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +186,20 @@ func (x *EncoderReport) GetBurstMs() uint32 {
 	return 0
 }
 
+func (x *EncoderReport) GetCutBefore() uint64 {
+	if x != nil {
+		return x.CutBefore
+	}
+	return 0
+}
+
+func (x *EncoderReport) GetSinceCutDueMs() uint32 {
+	if x != nil {
+		return x.SinceCutDueMs
+	}
+	return 0
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -265,8 +282,17 @@ type AirStatus struct {
 	BurstMs  uint32 `protobuf:"varint,20,opt,name=burst_ms,json=burstMs" json:"burst_ms,omitempty"`
 	// Its sender is still trying to open the position of a whole segment, which a new broadcast would take.
 	AwaitsSegment bool `protobuf:"varint,21,opt,name=awaits_segment,json=awaitsSegment" json:"awaits_segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From its sender's newest report, or its last upload.
+	CutBefore     uint64 `protobuf:"varint,22,opt,name=cut_before,json=cutBefore" json:"cut_before,omitempty"`
+	SinceCutDueMs uint32 `protobuf:"varint,23,opt,name=since_cut_due_ms,json=sinceCutDueMs" json:"since_cut_due_ms,omitempty"`
+	// The position after the newest segment that has ended and is no gap.
+	VideoBefore uint64 `protobuf:"varint,24,opt,name=video_before,json=videoBefore" json:"video_before,omitempty"`
+	// The lengths of that segment and of a few before it, newest first, as far as a gap or a discontinuity.
+	LastSegmentsMs []uint32 `protobuf:"varint,25,rep,packed,name=last_segments_ms,json=lastSegmentsMs" json:"last_segments_ms,omitempty"`
+	// Its uploader has been sending only short files, or is sending one as it is made.
+	FrequentUploads bool `protobuf:"varint,26,opt,name=frequent_uploads,json=frequentUploads" json:"frequent_uploads,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AirStatus) Reset() {
@@ -446,6 +472,41 @@ func (x *AirStatus) GetAwaitsSegment() bool {
 	return false
 }
 
+func (x *AirStatus) GetCutBefore() uint64 {
+	if x != nil {
+		return x.CutBefore
+	}
+	return 0
+}
+
+func (x *AirStatus) GetSinceCutDueMs() uint32 {
+	if x != nil {
+		return x.SinceCutDueMs
+	}
+	return 0
+}
+
+func (x *AirStatus) GetVideoBefore() uint64 {
+	if x != nil {
+		return x.VideoBefore
+	}
+	return 0
+}
+
+func (x *AirStatus) GetLastSegmentsMs() []uint32 {
+	if x != nil {
+		return x.LastSegmentsMs
+	}
+	return nil
+}
+
+func (x *AirStatus) GetFrequentUploads() bool {
+	if x != nil {
+		return x.FrequentUploads
+	}
+	return false
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -495,7 +556,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xfc\x02\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xc4\x03\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -511,9 +572,12 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\arefused\x18\v \x01(\bR\arefused\x12\x1a\n" +
 	"\bfrequent\x18\f \x01(\bR\bfrequent\x12!\n" +
 	"\fended_before\x18\r \x01(\x04R\vendedBefore\x12\x19\n" +
-	"\bburst_ms\x18\x0e \x01(\rR\aburstMs\"N\n" +
+	"\bburst_ms\x18\x0e \x01(\rR\aburstMs\x12\x1d\n" +
+	"\n" +
+	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
+	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\x8d\x05\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xcd\x06\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -538,7 +602,13 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\tupload_ms\x18\x12 \x01(\rR\buploadMs\x12\x1a\n" +
 	"\bfrequent\x18\x13 \x01(\bR\bfrequent\x12\x19\n" +
 	"\bburst_ms\x18\x14 \x01(\rR\aburstMs\x12%\n" +
-	"\x0eawaits_segment\x18\x15 \x01(\bR\rawaitsSegment\"I\n" +
+	"\x0eawaits_segment\x18\x15 \x01(\bR\rawaitsSegment\x12\x1d\n" +
+	"\n" +
+	"cut_before\x18\x16 \x01(\x04R\tcutBefore\x12'\n" +
+	"\x10since_cut_due_ms\x18\x17 \x01(\rR\rsinceCutDueMs\x12!\n" +
+	"\fvideo_before\x18\x18 \x01(\x04R\vvideoBefore\x12(\n" +
+	"\x10last_segments_ms\x18\x19 \x03(\rR\x0elastSegmentsMs\x12)\n" +
+	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

@@ -1,0 +1,86 @@
+package standby
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file says where a standby begins: a little before the channel's video ends. See journal/decisions/ingest/where-a-standby-begins.md.
+
+const (
+	// The same frame may come overlap later from the sender on air than from a standby, and none is lost. If both come together, that much is seen twice.
+	overlap = time.Second
+	// A sender in bursts has waited for its source's next segment, and so is likely to be the later one. With the way to the nearest cut, no overlap passes 2 s.
+	moreAfterBursts, lessBeforeBursts = 750 * time.Millisecond, 250 * time.Millisecond
+)
+
+// A videoEnd tells when the last frame that the channel has was due from its sender. Its zero value is ready.
+type videoEnd struct {
+	broadcast uint64
+	// due has when the video before each of the last few positions was.
+	due map[uint64]time.Time
+}
+
+// observe takes each status. A segment may have ended late, after a stall or in a backlog, so the earliest that any of the last few implies is the truth.
+func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
+	if v.due == nil || v.broadcast != s.Broadcast {
+		v.broadcast, v.due = s.Broadcast, map[uint64]time.Time{}
+	}
+	maps.DeleteFunc(v.due, func(position uint64, _ time.Time) bool {
+		return position+uint64(len(s.LastSegmentsMs)) < s.VideoBefore || position > s.VideoBefore+playlist.MaxAhead
+	})
+	if _, known := v.due[s.VideoBefore]; !known {
+		v.due[s.VideoBefore] = now.Add(-ms(s.SinceSegmentMs))
+	}
+	if s.CutBefore != 0 {
+		v.due[s.CutBefore] = now.Add(-ms(s.SinceCutDueMs))
+	}
+	ends := []time.Time{now.Add(-ms(s.SinceSegmentMs)), v.due[s.VideoBefore]}
+	if s.CutBefore == 0 { // Its process, or the leader, is of the last release.
+		ends = append(ends, now.Add(-ms(s.SilentMs)))
+	}
+	position, after := s.VideoBefore, time.Duration(0)
+	for _, length := range s.LastSegmentsMs {
+		position, after = position-1, after+ms(length)
+		if due, known := v.due[position]; known {
+			ends = append(ends, due.Add(after))
+		}
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
+
+// cue tells a standby with this flow to go on from a channel's video that ends then.
+func (f *Flow) cue(reason playlist.Reason, s *pb.AirStatus, end time.Time) *Cue {
+	c := &Cue{Reason: reason, Replaces: s.Broadcast, AfterBurst: f.Burst > 0 || f.Silent > Pause}
+	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
+		return c
+	}
+	if c.From = end.Add(-overlap); s.BurstMs > 0 {
+		c.From = c.From.Add(-moreAfterBursts)
+	}
+	if f.Burst > 0 {
+		c.From = c.From.Add(lessBeforeBursts)
+	}
+	return c
+}
+
+// justEndedSegment reports whether the sender on air can be replaced before it ends another, which viewers would then see twice.
+func justEndedSegment(s *pb.AirStatus) bool { return ms(s.SinceSegmentMs) <= overlap+ReportEvery }
+
+// ObserveUpload is Observe for an uploader that a backup has replaced. It has one file in hand, whose first frame was due at a time,
+// and has been steady for so long. If there is no cue, mayCome says whether the backup's next segments could bring one.
+func (w *Watch) ObserveUpload(now, fileDue time.Time, steady time.Duration, s *pb.AirStatus) (_ *Cue, mayCome bool) {
+	var even Flow
+	end := w.videoEnd.observe(now, s)
+	if s.Over || ms(s.SincePulseMs) >= publisherLostAfter || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause) {
+		return even.cue(playlist.Failover, s, end), false
+	}
+	if c := even.cue(playlist.Failback, s, end); steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(fileDue) {
+		return c, false
+	}
+	return nil, steady >= SteadyAfter && ms(s.BurstMs) < SilentAfter
+}

@@ -1,0 +1,68 @@
+package standby_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
+)
+
+// These tests have an uploader whose keyframe is late. Until its next file comes, it looks just like a dead one.
+
+// withLateUploader plays a story from when the backup has replaced it, and its files come again.
+func withLateUploader(t *testing.T, play func(*story)) {
+	for _, first := range []kind{uploader(segmentLength), uploader(2 * segmentLength)} {
+		for _, second := range []kind{stream, published, relay(segmentLength)} {
+			for seed := range max(*seeds/5, 1) {
+				withPair(t, first, second, seed, func(s *story) {
+					lasting(8*time.Second, s.primary.awaitsKeyframe.Store)
+					time.Sleep(5 * time.Second)
+					s.requireOnAir(s.backup)
+					play(s)
+				})
+			}
+		}
+	}
+}
+
+func TestAnUploaderWhoseKeyframeIsLateLosesNoVideoAndReturns(t *testing.T) {
+	withLateUploader(t, func(s *story) {
+		time.Sleep(standby.SteadyAfter + 5*time.Second)
+		s.requireOnAir(s.primary)
+		s.requireSeamless()
+		s.requireTimely()
+		require.True(s.t, s.backup.connected())
+	})
+}
+
+func TestAReplacedUploaderGoesOnFromABackupThatFinishes(t *testing.T) {
+	withLateUploader(t, func(s *story) {
+		s.backup.end(ingest.ErrFinished)
+		time.Sleep(8 * time.Second)
+		s.requireOnAir(s.primary)
+	})
+}
+
+func TestAnEndHoldsForAReplacedUploader(t *testing.T) {
+	withLateUploader(t, func(s *story) {
+		s.bar(false)
+		time.Sleep(time.Minute)
+		s.requireStarts(s.want...)
+	})
+}
+
+func TestNoStandbyFencesAnUploaderWhoseKeyframesHaveBeenLateBefore(t *testing.T) {
+	simulate(t, func(_ *testing.T, n *network) {
+		uneven := n.connectAs(uploader(segmentLength), "primary", primary)
+		time.Sleep(3 * time.Second)
+		n.connectAs(stream, "backup", backup)
+		for range 3 {
+			lasting(8*time.Second, uneven.awaitsKeyframe.Store)
+			time.Sleep(30 * time.Second)
+		}
+		n.requireStarts("primary")
+	})
+}

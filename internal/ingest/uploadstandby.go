@@ -1,0 +1,104 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ingest/standby"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file carries out the decisions of package standby for an uploader. It has no connection, so each of its files is a report.
+
+var (
+	// ErrNoBackup says that an uploader has lost its channel to a sender that does not give it back.
+	ErrNoBackup = errors.New("the sender on air is no backup")
+
+	errUploadStandsBy = Reword(ErrGap, "a backup encoder is on air, because an upload was late; go on with the next file, and this sender will take the channel back")
+)
+
+// An UploadStandby is what is known of an uploader since a backup replaced it. Its zero value is ready.
+type UploadStandby struct {
+	id, sequence uint64
+	// ends counts the channel's ends by order at its first status.
+	ends *uint64
+	// Its files have come in time from steadySince to lastFile.
+	steadySince, lastFile time.Time
+}
+
+// Began reports whether it has been found to be a standby.
+func (u *UploadStandby) Began() bool { return u.ends != nil }
+
+// A StandbyFile is one of its files, while that waits for a cue.
+type StandbyFile struct {
+	Arrived time.Time
+	Length  time.Duration
+	// Newest says that it is no retry, and was not overtaken.
+	Newest bool
+
+	watch standby.Watch
+	asked time.Time
+}
+
+// CueFor returns the cue on which a standby's file goes on air, or the file's refusal. With neither, ask again soon.
+func (s *Server) CueFor(ctx context.Context, r Request, u *UploadStandby, f *StandbyFile) (*standby.Cue, error) {
+	if s.ReportEncoders == nil {
+		return nil, ErrNoBackup
+	}
+	if f.Arrived.Sub(u.lastFile) >= f.Length+standby.SilentAfter {
+		u.steadySince = f.Arrived
+	}
+	if u.lastFile = f.Arrived; time.Since(f.asked) < standby.ReportEvery {
+		return nil, nil
+	}
+	status, err := s.standbyStatus(ctx, r, u)
+	if f.asked = time.Now(); err != nil {
+		return nil, err
+	}
+	cue, mayCome := f.watch.ObserveUpload(f.asked, f.Arrived.Add(-f.Length), f.Arrived.Sub(u.steadySince), status)
+	if !f.Newest || cue == nil && (!mayCome || time.Since(f.Arrived) >= deadlines.Late) {
+		return nil, errUploadStandsBy
+	}
+	return cue, nil
+}
+
+// standbyStatus returns the channel's status, and reports the uploader, unless that is no standby.
+func (s *Server) standbyStatus(ctx context.Context, r Request, u *UploadStandby) (*pb.AirStatus, error) {
+	status, err := s.awaitStatus(ctx, electionTime, r.Channel)
+	switch {
+	case err != nil:
+		return nil, err
+	case u.Began() && status.Ends > *u.ends:
+		return nil, ErrEndedByOrder
+	case !status.Backup:
+		return nil, ErrNoBackup
+	case !u.Began():
+		u.id, u.ends = rand.Uint64()|1, &status.Ends
+	}
+	u.sequence++
+	_, _ = s.report(ctx, standby.Pause, &pb.EncoderReport{Channel: r.Channel, Id: u.id, Sequence: u.sequence, Protocol: r.Protocol, Remote: r.Remote})
+	return status, nil
+}
+
+// BeginOnCue is Begin for the file that has got a cue. The broadcast leaves out the start of it, which the backup has shown.
+func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f *StandbyFile) (*Broadcast, error) {
+	return s.begin(ctx, r, func(b *Broadcast) error {
+		needed := min(max(f.Arrived.Sub(cue.From), millis(minCostMs)), f.Length)
+		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.Arrived.Add(-needed).UnixMilli()
+		return b.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
+	})
+}
+
+// passShown drops what a backup has shown of a whole segment.
+func (b *Broadcast) passShown(c segmenter.Chunk) error {
+	shown := b.upload.shownMs
+	if b.upload.shownMs -= min(shown, c.Ms); shown >= c.Ms {
+		return nil
+	}
+	return b.launch(b.paceAndDate(segmenter.Recut([]segmenter.Chunk{c}, shown, false)[0]))
+}
