@@ -26,6 +26,39 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			}
 			return nil
 		},
+		"though an outage keeps its files from being judged": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(24 * time.Second)
+			u.refused(15, http.StatusConflict)
+			time.Sleep(10 * time.Minute)
+			u.refused(315, http.StatusConflict)
+			return nil
+		},
+		"though its gateway restarts": func(u, _ *uploads) []int {
+			u.group.order()
+			for number := 3; number < 30; number++ {
+				time.Sleep(2 * time.Second)
+				u.refused(number, http.StatusConflict)
+			}
+			u.beside(member{u.group, 1}).refused(30, http.StatusConflict)
+			return nil
+		},
+		"though the ledger is restored": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(time.Hour)
+			restored := u.beside(member{newGroup(u.pipeline), 1})
+			restored.server.Ended = u.server.Ended
+			restored.refused(1803, http.StatusConflict)
+			return nil
+		},
+		"until it pauses in an outage": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(40 * time.Second)
+			return u.send(15, 16)
+		},
 		"until it pauses": func(u, _ *uploads) []int {
 			u.group.order()
 			u.refused(3, http.StatusConflict)

@@ -84,7 +84,7 @@ func (s *Server) holdChannel(name string) *channel {
 	c := s.channels[name]
 	if c == nil {
 		c = &channel{server: s, name: name, mu: make(ingest.Lock, 1), held: s.Memory.Hold(name), forwards: map[*request]forwarding{}}
-		s.channels[name] = c
+		s.channels[name], c.history.outsiders = c, s.Ended.outsiders(name)
 	}
 	if c.holders++; c.expiry != nil {
 		c.expiry.Stop()
@@ -342,7 +342,9 @@ func (c *channel) carryOutInTurn(f *file, v verdict, earlier *entry, confirmed b
 		return reply{}, errUnconfirmed
 	case refused:
 		o := c.history.refuse(f.described, time.Now())
-		o.ordered = o.ordered || orderedOff
+		if o.ordered = o.ordered || orderedOff; o.ordered {
+			c.server.Ended.note(c.name, c.history.outsiders)
+		}
 		return reply{}, refusalOf(o)
 	case v == repeat:
 		return c.repeat(f, earlier)

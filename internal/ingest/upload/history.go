@@ -47,9 +47,9 @@ type entry struct {
 
 // An outsider is a sender that has lost the channel, or was refused it. It reads no answers, so it may well go on sending.
 type outsider struct {
-	// from is its last file from before that, and last its newest since, which came at heard.
-	from, last playlist.UploadFile
-	heard      time.Time
+	// from is its last file from before that, and last its newest since. heard is after lastCame if only another gateway saw its later files.
+	from, last      playlist.UploadFile
+	lastCame, heard time.Time
 	// It stays out until the sender on air is overdue. If it was replaced, it stays out until that has stopped.
 	// If `channel end` has ordered it off, it stays out until it has paused itself for playlist.OffAir.
 	replaced, ordered bool
@@ -158,7 +158,7 @@ func (h *history) oust(f *playlist.UploadFile, now time.Time) *outsider {
 		slices.SortStableFunc(h.outsiders, func(a, b *outsider) int { return a.heard.Compare(b.heard) })
 		h.outsiders = h.outsiders[1:]
 	}
-	h.outsiders = append(h.outsiders, &outsider{from: *f, last: *f, heard: now})
+	h.outsiders = append(h.outsiders, &outsider{from: *f, last: *f, lastCame: now, heard: now})
 	return h.outsiders[len(h.outsiders)-1]
 }
 
@@ -166,10 +166,13 @@ func (h *history) oust(f *playlist.UploadFile, now time.Time) *outsider {
 func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outsider) {
 	cursor := h.cursor()
 	for _, o := range h.outsiders {
-		o.ordered = o.ordered && now.Sub(o.heard) < playlist.OffAir+length(&o.last)
 		// An id is enough, unless it is on air again or begins anew.
 		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		if (byID || o.mayHaveMade(f, now)) && (found == nil || o.fitsBetter(f, found)) {
+		wentOn := o.ordered && o.wentOn(f, now)
+		if !byID && !wentOn && !o.mayHaveMade(f, now) {
+			continue
+		}
+		if o.ordered = wentOn || o.ordered && o.isHeard(now); found == nil || o.fitsBetter(f, found) {
 			found = o
 		}
 	}
@@ -207,7 +210,7 @@ func (h *history) refuse(f playlist.UploadFile, now time.Time) *outsider {
 		o = h.oust(&f, now)
 	}
 	if !comesAfter(&f, &o.last) || comesAfter(&o.last, &f) {
-		o.last = f
+		o.last, o.lastCame = f, now
 	}
 	h.contested, h.refused, o.heard = now, &f, now
 	return o
@@ -244,22 +247,9 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 		}
 	}
 	if uploads.Ordered && h.obeyed != h.broadcast {
-		h.obeyOrder(now, now.Add(-uploads.Idle))
+		h.obeyOrder(now.Add(-uploads.Idle))
 	}
 }
-
-// obeyOrder keeps every sender that is known from going on. They have no connection that `channel end` could close.
-func (h *history) obeyOrder(now, heard time.Time) {
-	h.obeyed = h.broadcast
-	if run := h.run(); len(run) > 0 {
-		h.oust(&run[len(run)-1].File, heard)
-	}
-	for _, o := range h.outsiders {
-		o.ordered = now.Sub(o.heard) < playlist.OffAir+length(&o.last)
-	}
-}
-
-func (h *history) endedByOrder() bool { return !h.onAir && h.obeyed == h.broadcast }
 
 // update takes what the playlist group says of the entries now.
 func (h *history) update(uploads *playlist.Uploads) {

@@ -28,6 +28,8 @@ type Server struct {
 	http.Handler
 	// Forwarded takes the requests that other gateways forward. Nobody else may reach it.
 	Forwarded http.Handler
+	// Ended may be replaced by an earlier server's, before the first request.
+	Ended *Ended
 
 	name    string
 	gateway ingest.Gateway
@@ -46,7 +48,7 @@ type Server struct {
 
 // New returns the server of the gateway with this name, which is the intake's pipeline.
 func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
-	s := &Server{Server: intake, name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
+	s := &Server{Server: intake, Ended: new(Ended), name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s
