@@ -241,3 +241,13 @@ func TestThePlayerOfARecordingSuitsPhonesSmallFramesAndKeys(t *testing.T) {
 		require.Equal(t, "false", p.eval(`document.getElementById("alert").checkVisibility()`))
 	})
 }
+
+func TestThePlayerCountsSecondsAsThePlaylistDoes(t *testing.T) {
+	t.Parallel()
+	n := startNetworkToRewind(t)
+	id := n.storePastBroadcast("news", 12, 0, 1, 2, 3)
+	p := openPlayer(t, n.Gateways[0].URL()+"/watch/"+id+"#t=12")
+	p.shows("#state", "^The recording has ended$")
+	require.Equal(t, "1010,1011", p.eval(`[...document.querySelectorAll("#segments li")].map((tile) => tile.textContent)`))
+	require.Equal(t, "16,16", p.eval(`(({at, end}) => [Math.round(at), end])(`+thePlayer+`.status.seekable)`))
+}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,7 +117,7 @@ func TestPlayerRewindsAPrivateChannelThroughTheCacheAndGoesBackToLive(t *testing
 }
 
 // storePastBroadcast creates a channel, and writes a recording of so many segments into the recorders' store. Its positions begin at 1000.
-func (n *network) storePastBroadcast(name string, segments int) (id string) {
+func (n *network) storePastBroadcast(name string, segments int, gapsAt ...int) (id string) {
 	t := n.t
 	n.createChannel(name, "--recording", "automatic")
 	listed, err := n.Admin.ListChannels(bounded(t), &tombolav1.ListChannelsRequest{Name: name})
@@ -140,6 +141,9 @@ func (n *network) storePastBroadcast(name string, segments int) (id string) {
 	rendition := playlist.Rendition{Name: "720p", Hash: proof.Sum(video), Bytes: uint32(len(video)), Width: 320, Height: 180, Codecs: "avc1.64001f"}
 	for i := range segments {
 		e := recording.Entry{Cursor: recording.Cursor{Position: proof.Position(1000 + i)}, DurationMs: 2000, Discontinuity: true}
+		if slices.Contains(gapsAt, i) {
+			e.Gap = proof.GapListed
+		}
 		proved := canon.Marshal(signers.Prove(name, e.Position, false, video))
 		e.Listing = playlist.Listing{Renditions: []playlist.Rendition{rendition}, Proof: proof.Sum(proved), Time: prooftest.Time + 2000*uint64(i)}
 		draft.Add(e, 0, map[proof.Hash][]byte{rendition.Hash: video, e.Listing.Proof: proved})

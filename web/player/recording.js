@@ -26,6 +26,8 @@ export class Recording {
   #pages = new Map();
   /** @type {{number: number, entry: RecordedEntry} | undefined} the newest entry that readEnd has seen */
   #end;
+  /** The first entry that is no gap. Seconds count from its start, as those of playlists and clips do. */
+  #first = { number: 0, start: 0 };
 
   /**
    * @param {{network: string, channel: string, id: string}} identity what the manifest and each proof must name
@@ -52,7 +54,7 @@ export class Recording {
   }
 
   get seconds() {
-    return (this.#manifest?.pages.at(-1)?.endMs ?? 0) / 1000;
+    return (this.#manifest?.pages.at(-1)?.endMs ?? 0) / 1000 - this.#first.start;
   }
 
   /** When its newest video was captured, in Unix ms, or 0. */
@@ -69,6 +71,17 @@ export class Recording {
   async refresh(signal) {
     const manifest = await this.#read(signal, "manifest", (data) => verifyManifest(this.#identity, data));
     if (!this.ready && manifest.entries >= this.entries) this.#manifest = manifest;
+    await this.#findFirst(signal);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #findFirst(signal) {
+    for (let number = this.#first.number; number < this.entries; number++) {
+      const { start, renditions } = await this.#signedEntry(signal, number);
+      if (renditions.length === 0) continue;
+      this.#first = { number, start };
+      return;
+    }
   }
 
   /** Reads the manifest and the last entry, by which a live channel's positions are placed. @param {AbortSignal} signal */
@@ -86,10 +99,11 @@ export class Recording {
     if (!this.#end) return undefined;
     const later = position - this.#end.entry.position;
     const number = this.#end.number + later;
-    if (number < 0 || (this.ready && number >= this.entries)) return undefined;
+    if (number < this.#first.number || (this.ready && number >= this.entries)) return undefined;
     const known = [...this.#pages.values()].map((page) => page[number % pageEntries]);
     const start = known.find((entry) => entry?.position === position)?.start;
-    return { number, start: start ?? Math.max(this.#end.entry.start + later * usualSeconds, 0) };
+    if (start !== undefined) return { number, start: start - this.#first.start };
+    return { number, start: Math.max(this.#end.entry.start + later * usualSeconds, 0) };
   }
 
   /**
@@ -98,9 +112,10 @@ export class Recording {
    * @param {number} time
    */
   async numberAt(signal, time) {
-    const index = this.#refs.findLastIndex(({ startMs }) => startMs / 1000 <= time);
+    await this.#findFirst(signal);
+    const index = this.#refs.findLastIndex(({ startMs }) => startMs / 1000 - this.#first.start <= time);
     const page = await this.#page(signal, index);
-    return index * pageEntries + page.findLastIndex(({ start }) => start <= time);
+    return index * pageEntries + page.findLastIndex(({ start }) => start - this.#first.start <= time);
   }
 
   /**
@@ -110,6 +125,17 @@ export class Recording {
    * @returns {Promise<RecordedEntry>}
    */
   async entry(signal, number) {
+    const entry = await this.#signedEntry(signal, number);
+    return entry && { ...entry, start: entry.start - this.#first.start };
+  }
+
+  /**
+   * Returns one with the start that its page gives it.
+   * @param {AbortSignal} signal
+   * @param {number} number
+   * @returns {Promise<RecordedEntry>}
+   */
+  async #signedEntry(signal, number) {
     const entry = (await this.#page(signal, Math.floor(number / pageEntries)))[number % pageEntries];
     const withdrawn = this.#manifest?.withdrawn.filter((w) => w.entry === number).map((w) => w.rendition);
     return entry && { ...entry, renditions: entry.renditions.filter((name) => !withdrawn?.includes(name)) };

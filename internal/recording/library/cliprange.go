@@ -20,8 +20,8 @@ type ClipRequest struct {
 	OfChannel bool `json:"of_channel"`
 }
 
-// rangeMs places the request in a recording of this length.
-func (r ClipRequest) rangeMs(durationMs uint64) (startMs, endMs uint64, _ error) {
+// rangeMs places the request in a recording of this length. It may end as late as the length with all gaps, which is the one that callers are told.
+func (r ClipRequest) rangeMs(durationMs, withGapsMs uint64) (startMs, endMs uint64, _ error) {
 	length := float64(durationMs) / 1000
 	place := func(seconds float64) float64 {
 		if seconds < 0 {
@@ -32,6 +32,9 @@ func (r ClipRequest) rangeMs(durationMs uint64) (startMs, endMs uint64, _ error)
 	start, end := place(r.Start), length
 	if r.End != nil {
 		end = place(*r.End)
+	}
+	if end <= float64(withGapsMs)/1000 {
+		end = min(end, length)
 	}
 	switch {
 	case start < 0 || start >= length || end > length:
@@ -50,7 +53,7 @@ func (l *Library) clipEntries(ctx context.Context, head *recording.Head, r ClipR
 	if err != nil {
 		return 0, 0, err
 	}
-	startMs, endMs, err := r.rangeMs(lastMs - zeroMs)
+	startMs, endMs, err := r.rangeMs(lastMs-zeroMs, head.DurationMs)
 	if err != nil {
 		return 0, 0, err
 	}

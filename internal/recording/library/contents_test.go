@@ -54,3 +54,13 @@ func TestAnMP4HasTheSourceIfItCan(t *testing.T) {
 		require.NoError(t, err, usable)
 	}
 }
+
+func TestAClipMayEndAtTheDurationThatItsRecordingIsSaidToHave(t *testing.T) {
+	w := newWorld(t)
+	source := w.recordVideo("ggssg.", false)
+	described, err := w.admin.Describe(t.Context(), source)
+	require.NoError(t, err)
+	made, err := w.clip(source, 0, &described.Seconds)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, made.Segments)
+}
