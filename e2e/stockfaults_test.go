@@ -61,9 +61,6 @@ func TestHLSJSOutlastsALongOutageOfTheLedger(t *testing.T) {
 
 func TestChromiumOutlastsAnEncoderThatDropsAsItStarts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "Chromium gave up") {
-		return
-	}
 	n := startNetwork(t, usualWindowSpec)
 	c, players := n.createChannel("news", "--ladder", "240p:240:400"), openStockPlayers(t)
 	encoder := playFilm(t, 0, 30, "-f", "flv", c.RTMPURL)
@@ -71,6 +68,8 @@ func TestChromiumOutlastsAnEncoderThatDropsAsItStarts(t *testing.T) {
 	encoder.Kill()
 	players.watchWith("chromium", c)
 	require.Empty(t, players.errorWithin("chromium", 40*time.Second), "Chromium gave up")
+	playFilm(t, 30, 40, "-f", "flv", c.RTMPURL)
+	require.Empty(t, players.reach(36)["chromium"].Error)
 }
 
 func TestFFmpegTakesSoundThatBeginsMidway(t *testing.T) {

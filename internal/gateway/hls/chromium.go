@@ -9,15 +9,18 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/viewers"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Chromium's own player, in a bare video element, fails for good on three things that HLS allows:
+// Chromium's own player, in a bare video element, fails for good on four things that HLS allows:
 //
 //   - It finds its place by the dates, to the nearest second. So it fetches a shorter segment again while that is the newest.
 //   - When it starts or resumes with no segment left to fetch, it reloads the playlist once, and needs that to list another.
 //   - It cannot cross a gap that has no discontinuity, and does not turn to another rendition at one.
+//   - It cannot change to a rendition with B-frames, whose decoding times are earlier, unless the picture's size changes too.
 //
 // Other players need the dates, and should not wait. So it gets playlists of its own, with the same positions.
 
@@ -35,6 +38,8 @@ const (
 	chromiumSuffix = ".chromium"
 	// lateAfter is how long a channel may list nothing before Chromium is given what there is.
 	lateAfter = 5 * time.Second
+	// A broadcast ends within longestAbsence of its encoder's drop.
+	longestAbsence = 70 * time.Second
 	// burstLasts covers each viewer's first reload after a burst of segments.
 	burstLasts = 3 * time.Second
 )
@@ -62,6 +67,14 @@ func cutForm(name string) (string, form) {
 
 func (f form) suffix() string {
 	return [forms]string{chromium: chromiumSuffix, lowLatency: lowLatencySuffix}[f]
+}
+
+// withoutSourceOfARungsSize is for the last of those. Of a transcoded channel's renditions, only the source can have B-frames.
+func withoutSourceOfARungsSize(variants []*variant) []*variant {
+	return slices.DeleteFunc(slices.Clone(variants), func(v *variant) bool {
+		sameSize := func(other *variant) bool { return other != v && other.width == v.width && other.height == v.height }
+		return isSource(v.rung) && v.hasVideo() && slices.ContainsFunc(variants, sameSize)
+	})
 }
 
 // appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
@@ -97,6 +110,30 @@ func (h *Handler) awaitMore(ctx context.Context, channel string, p *page) *page 
 		return p
 	}
 	return h.pages.of(channel, view, h.Clock(channel))
+}
+
+// awaitEnoughToStart is for a broadcast whose encoder has dropped within its first segments. It returns once that is back, or the broadcast has ended.
+func (h *Handler) awaitEnoughToStart(r *viewers.Request, channel string, p *page) (_ *page, err error) {
+	if p.isEnoughToStart() {
+		return p, nil
+	}
+	if strings.HasPrefix(r.Header.Get("Prefer"), "wait=") {
+		return nil, errTooShortToStart // That cache would take a long wait for the gateway's failure, and asks again without the header.
+	}
+	defer h.held.Add(-1)
+	if h.held.Add(1) > int64(h.MaxHeld) {
+		return p, nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), longestAbsence)
+	defer cancel()
+	for err == nil && !p.isEnoughToStart() && pace.Sleep(ctx, time.Second) {
+		p, err = h.readThroughOutage(r.Context(), channel)
+	}
+	return p, err
+}
+
+func (p *page) isEnoughToStart() bool {
+	return p.view.Ended || len(p.view.Entries) >= playlist.MinEntries
 }
 
 // endsInBurst reports whether two entries were lately listed together, as they are behind one that was late.

@@ -24,3 +24,20 @@ func TestChromiumWaitsAtAGatewayThatHasOnlyJustReadTheChannel(t *testing.T) {
 		require.NotZero(t, time.Since(start), "a reload brought nothing new")
 	})
 }
+
+func TestChromiumWaitsForAnEncoderThatDroppedAsItStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		entries := o.entries(0, 3)
+		for _, later := range []playlist.View{{Entries: entries}, {Entries: entries[:2], Ended: true}} {
+			o.restart()
+			o.route.MaxHeld = 1
+			o.show(playlist.View{Entries: entries[:2]})
+			start := time.Now()
+			time.AfterFunc(30*time.Second-time.Millisecond, func() { o.show(later) })
+			require.Equal(t, 503, o.get("720p.chromium.m3u8", "Prefer", "wait=6").Code)
+			require.Equal(t, 200, o.get("720p.chromium.m3u8").Code)
+			require.Equal(t, 30*time.Second, time.Since(start))
+		}
+	})
+}

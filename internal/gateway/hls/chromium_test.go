@@ -81,3 +81,15 @@ func TestChromiumDoesNotWaitAfterABurstOfSegments(t *testing.T) {
 		require.Zero(t, time.Since(start))
 	})
 }
+
+func TestChromiumIsOfferedNoSourceOfARungsSize(t *testing.T) {
+	require.Contains(t, string(renderMultivariant(viewOf(func(int, *playlist.Rendition) {}), chromium)), "source.")
+	view := viewOf(func(_ int, r *playlist.Rendition) {
+		if r.Height > 720 {
+			r.Width, r.Height = 1440, 720
+		}
+	})
+	require.NotContains(t, string(renderMultivariant(view, chromium)), "source.")
+	require.Contains(t, string(renderMultivariant(view, chromium)), "720p.")
+	require.Contains(t, string(renderMultivariant(view, standard)), "source.")
+}

@@ -155,7 +155,7 @@ func (h *Handler) serveMedia(r *viewers.Request, channel, rendition string, form
 	if wait != nil {
 		p, err = h.readBlocking(r.Context(), channel, rendition, *wait)
 	} else if p, err = h.currentFor(r, channel); err == nil && form == chromium {
-		p = h.awaitMore(r.Context(), channel, p)
+		p, err = h.awaitEnoughToStart(r, channel, h.awaitMore(r.Context(), channel, p))
 	}
 	if err != nil {
 		return err

@@ -18,6 +18,9 @@ func renderMultivariant(view *playlist.View, form form) []byte {
 	if form == lowLatency && listsParts(view) && slices.ContainsFunc(variants, hasPictureInParts) {
 		variants = slices.DeleteFunc(variants, func(v *variant) bool { return isSource(v.rung) }) // It has no parts, so a player that moved to it would stall.
 	}
+	if form == chromium {
+		variants = withoutSourceOfARungsSize(variants)
+	}
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:3\n")
 	if !slices.ContainsFunc(variants, func(v *variant) bool { return v.flags&playlist.Dependent != 0 }) {
 		b = append(b, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
