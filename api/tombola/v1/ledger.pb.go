@@ -2693,7 +2693,7 @@ type LodgeRequest struct {
 	Charges []*Stub `protobuf:"bytes,3,rep,name=charges,proto3" json:"charges,omitempty"`
 	// Like charges, but of waste that an account with its own workers could have caused. Their refunds need staff's approval.
 	Flagged []*Stub `protobuf:"bytes,4,rep,name=flagged,proto3" json:"flagged,omitempty"`
-	// What this run, or an earlier one of its gateway, owes and can no longer pay. These count toward the 10,000. Refused before version 7.
+	// What this run, or an earlier one of its gateway, may still owe. At most 10,000. Ignored before version 7.
 	Debts         []*EarnedDebt `protobuf:"bytes,5,rep,name=debts,proto3" json:"debts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2770,8 +2770,8 @@ type EarnedDebt struct {
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// It has earned_by and a charge. Its book may have been bought.
 	Order *BuyBooksRequest_Order `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
-	// When it was earned. After receipt_rounds it is ignored, since its book may have been paid and forgotten.
-	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// The sequence of the first report for which the run had no answer when this was earned.
+	Report uint64 `protobuf:"varint,3,opt,name=report,proto3" json:"report,omitempty"`
 	// If set, the run had yet to hear whether its report of this sequence made the result's first ticket void. That is of this book.
 	VoidingReport uint64 `protobuf:"varint,4,opt,name=voiding_report,json=voidingReport,proto3" json:"voiding_report,omitempty"`
 	VoidBook      []byte `protobuf:"bytes,5,opt,name=void_book,json=voidBook,proto3" json:"void_book,omitempty"`
@@ -2823,9 +2823,9 @@ func (x *EarnedDebt) GetOrder() *BuyBooksRequest_Order {
 	return nil
 }
 
-func (x *EarnedDebt) GetRound() uint64 {
+func (x *EarnedDebt) GetReport() uint64 {
 	if x != nil {
-		return x.Round
+		return x.Report
 	}
 	return 0
 }
@@ -2890,8 +2890,10 @@ type ReportRequest struct {
 	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
 	// The first round for which a later report may have voids, or 0. The leader puts that round off for up to 20 s, while
 	// the gateway goes on reporting. If it is drawn all the same, the run's books wait for their voids before they are paid out.
-	Unsettled     uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	Tallies       []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	Unsettled uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Tallies   []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// Each EarnedDebt of this run whose report is earlier has been settled. Ignored before version 7.
+	OwesFrom      uint64 `protobuf:"varint,7,opt,name=owes_from,json=owesFrom,proto3" json:"owes_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2966,6 +2968,13 @@ func (x *ReportRequest) GetTallies() []*ReportRequest_WorkerTally {
 		return x.Tallies
 	}
 	return nil
+}
+
+func (x *ReportRequest) GetOwesFrom() uint64 {
+	if x != nil {
+		return x.OwesFrom
+	}
+	return 0
 }
 
 type ReportResponse struct {
@@ -3112,7 +3121,9 @@ type InspectResponse struct {
 	GatewaysHeard map[string]uint64 `protobuf:"bytes,70,rep,name=gateways_heard,json=gatewaysHeard,proto3" json:"gateways_heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Ingests       []*Ingest         `protobuf:"bytes,110,rep,name=ingests,proto3" json:"ingests,omitempty"`
 	// Those with a role, gateways aside, that have asked for a change since version 7.
-	Callers       []*Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
+	Callers []*Holder `protobuf:"bytes,130,rep,name=callers,proto3" json:"callers,omitempty"`
+	// With books: the orders that make up the accounts' arrears, each in a request of its own.
+	Arrears       []*BuyBooksRequest `protobuf:"bytes,190,rep,name=arrears,proto3" json:"arrears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3290,6 +3301,13 @@ func (x *InspectResponse) GetIngests() []*Ingest {
 func (x *InspectResponse) GetCallers() []*Holder {
 	if x != nil {
 		return x.Callers
+	}
+	return nil
+}
+
+func (x *InspectResponse) GetArrears() []*BuyBooksRequest {
+	if x != nil {
+		return x.Arrears
 	}
 	return nil
 }
@@ -6418,22 +6436,23 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\x12*\n" +
 	"\acharges\x18\x03 \x03(\v2\x10.tombola.v1.StubR\acharges\x12*\n" +
 	"\aflagged\x18\x04 \x03(\v2\x10.tombola.v1.StubR\aflagged\x12,\n" +
-	"\x05debts\x18\x05 \x03(\v2\x16.tombola.v1.EarnedDebtR\x05debts\"\xb1\x01\n" +
+	"\x05debts\x18\x05 \x03(\v2\x16.tombola.v1.EarnedDebtR\x05debts\"\xb3\x01\n" +
 	"\n" +
 	"EarnedDebt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
-	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\x12%\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\x12\x16\n" +
+	"\x06report\x18\x03 \x01(\x04R\x06report\x12%\n" +
 	"\x0evoiding_report\x18\x04 \x01(\x04R\rvoidingReport\x12\x1b\n" +
 	"\tvoid_book\x18\x05 \x01(\fR\bvoidBook\"\x0f\n" +
-	"\rLodgeResponse\"\xdb\x03\n" +
+	"\rLodgeResponse\"\xf8\x03\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x05voids\x18\x03 \x03(\v2\x1f.tombola.v1.ReportRequest.VoidsR\x05voids\x128\n" +
 	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x12\x1c\n" +
 	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x12?\n" +
-	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x1aF\n" +
+	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x12\x1b\n" +
+	"\towes_from\x18\a \x01(\x04R\bowesFrom\x1aF\n" +
 	"\x05Voids\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.tombola.v1.SliceR\x06slices\x1a4\n" +
@@ -6449,7 +6468,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
 	"\bchannels\x18\x02 \x01(\bR\bchannels\x12%\n" +
-	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xee\a\n" +
+	"\x0egateways_heard\x18F \x01(\bR\rgatewaysHeard\"\xa6\b\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -6472,7 +6491,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\x12U\n" +
 	"\x0egateways_heard\x18F \x03(\v2..tombola.v1.InspectResponse.GatewaysHeardEntryR\rgatewaysHeard\x12,\n" +
 	"\aingests\x18n \x03(\v2\x12.tombola.v1.IngestR\aingests\x12-\n" +
-	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x1a@\n" +
+	"\acallers\x18\x82\x01 \x03(\v2\x12.tombola.v1.HolderR\acallers\x126\n" +
+	"\aarrears\x18\xbe\x01 \x03(\v2\x1b.tombola.v1.BuyBooksRequestR\aarrears\x1a@\n" +
 	"\x12GatewaysHeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"g\n" +
@@ -6901,150 +6921,151 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	73,  // 58: tombola.v1.InspectResponse.gateways_heard:type_name -> tombola.v1.InspectResponse.GatewaysHeardEntry
 	94,  // 59: tombola.v1.InspectResponse.ingests:type_name -> tombola.v1.Ingest
 	103, // 60: tombola.v1.InspectResponse.callers:type_name -> tombola.v1.Holder
-	47,  // 61: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 62: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 63: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 64: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 65: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 66: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 67: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	74,  // 68: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	103, // 69: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	28,  // 70: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 71: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 72: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	75,  // 73: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	76,  // 74: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	77,  // 75: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	96,  // 76: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	78,  // 77: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	99,  // 78: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	80,  // 79: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	70,  // 80: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	79,  // 81: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
-	82,  // 82: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	53,  // 83: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	53,  // 84: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	83,  // 85: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	54,  // 86: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	84,  // 87: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	85,  // 88: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
-	53,  // 89: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
-	103, // 90: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
-	86,  // 91: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	103, // 92: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	87,  // 93: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
-	88,  // 94: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
-	37,  // 95: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
-	107, // 96: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
-	108, // 97: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	109, // 98: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	90,  // 99: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	92,  // 100: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	97,  // 101: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	105, // 102: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	37,  // 103: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	99,  // 104: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	81,  // 105: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	109, // 106: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
-	54,  // 107: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	57,  // 108: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	47,  // 109: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 110: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 111: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 112: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 113: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 114: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 115: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 116: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	110, // 117: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
-	111, // 118: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
-	112, // 119: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
-	8,   // 120: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 121: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 122: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 123: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 124: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 125: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 126: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 127: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 128: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 129: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 130: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 131: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 132: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
-	28,  // 133: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	113, // 134: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	30,  // 135: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	31,  // 136: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	33,  // 137: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	35,  // 138: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	38,  // 139: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	41,  // 140: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	43,  // 141: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	45,  // 142: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	46,  // 143: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	103, // 144: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	60,  // 145: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
-	62,  // 146: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	49,  // 147: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	47,  // 148: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	50,  // 149: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	64,  // 150: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
-	65,  // 151: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
-	51,  // 152: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	58,  // 153: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	114, // 154: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
-	90,  // 155: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	90,  // 156: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	90,  // 157: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	90,  // 158: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	90,  // 159: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	90,  // 160: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 161: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	115, // 162: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
-	106, // 163: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
-	90,  // 164: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
-	92,  // 165: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	92,  // 166: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 167: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	95,  // 168: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	95,  // 169: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 170: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	95,  // 171: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	96,  // 172: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	96,  // 173: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 174: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	116, // 175: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	99,  // 176: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	27,  // 177: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
-	99,  // 178: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	29,  // 179: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	113, // 180: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	32,  // 181: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	34,  // 182: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	36,  // 183: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	40,  // 184: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	42,  // 185: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	44,  // 186: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	97,  // 187: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	97,  // 188: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	103, // 189: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	61,  // 190: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
-	63,  // 191: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	48,  // 192: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	48,  // 193: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	48,  // 194: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	66,  // 195: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
-	66,  // 196: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
-	52,  // 197: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	59,  // 198: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	117, // 199: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
-	155, // [155:200] is the sub-list for method output_type
-	110, // [110:155] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	35,  // 61: tombola.v1.InspectResponse.arrears:type_name -> tombola.v1.BuyBooksRequest
+	47,  // 62: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 63: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 64: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 65: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 66: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 67: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 68: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	74,  // 69: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	103, // 70: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	28,  // 71: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 72: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 73: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	75,  // 74: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	76,  // 75: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	77,  // 76: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	96,  // 77: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	78,  // 78: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	99,  // 79: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	80,  // 80: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	70,  // 81: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	79,  // 82: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	82,  // 83: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	53,  // 84: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	53,  // 85: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	83,  // 86: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	54,  // 87: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	84,  // 88: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	85,  // 89: tombola.v1.RedoResponse.last_changes:type_name -> tombola.v1.RedoResponse.LastChangesEntry
+	53,  // 90: tombola.v1.RedoResponse.release:type_name -> tombola.v1.Change
+	103, // 91: tombola.v1.ListRevokedResponse.revoked:type_name -> tombola.v1.Holder
+	86,  // 92: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	103, // 93: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	87,  // 94: tombola.v1.GetNodeResponse.archive:type_name -> tombola.v1.GetNodeResponse.Archive
+	88,  // 95: tombola.v1.Versions.nodes:type_name -> tombola.v1.Versions.Node
+	37,  // 96: tombola.v1.BuyBooksRequest.Order.pledges:type_name -> tombola.v1.Stub
+	107, // 97: tombola.v1.BuyBooksRequest.Order.charge:type_name -> tombola.v1.Book.Charge
+	108, // 98: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	109, // 99: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	90,  // 100: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	92,  // 101: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	97,  // 102: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	105, // 103: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	37,  // 104: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	99,  // 105: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	81,  // 106: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	109, // 107: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	54,  // 108: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	57,  // 109: tombola.v1.RedoResponse.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	47,  // 110: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 111: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 112: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 113: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 114: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 115: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 116: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 117: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	110, // 118: tombola.v1.LedgerService.GetFund:input_type -> tombola.v1.GetFundRequest
+	111, // 119: tombola.v1.LedgerService.UpdateFund:input_type -> tombola.v1.UpdateFundRequest
+	112, // 120: tombola.v1.LedgerService.ReviewRefunds:input_type -> tombola.v1.ReviewRefundsRequest
+	8,   // 121: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 122: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 123: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 124: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 125: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 126: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 127: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 128: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 129: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 130: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 131: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 132: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 133: tombola.v1.LedgerService.WithdrawOutput:input_type -> tombola.v1.WithdrawOutputRequest
+	28,  // 134: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	113, // 135: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	30,  // 136: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	31,  // 137: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	33,  // 138: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	35,  // 139: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	38,  // 140: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	41,  // 141: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	43,  // 142: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	45,  // 143: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	46,  // 144: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	103, // 145: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	60,  // 146: tombola.v1.LedgerService.ListRevoked:input_type -> tombola.v1.ListRevokedRequest
+	62,  // 147: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	49,  // 148: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	47,  // 149: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	50,  // 150: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	64,  // 151: tombola.v1.LedgerService.GetVersions:input_type -> tombola.v1.GetVersionsRequest
+	65,  // 152: tombola.v1.LedgerService.RaiseVersion:input_type -> tombola.v1.RaiseVersionRequest
+	51,  // 153: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	58,  // 154: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	114, // 155: tombola.v1.LedgerService.JoinIngest:input_type -> tombola.v1.JoinIngestRequest
+	90,  // 156: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	90,  // 157: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	90,  // 158: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	90,  // 159: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	90,  // 160: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	90,  // 161: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 162: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	115, // 163: tombola.v1.LedgerService.GetFund:output_type -> tombola.v1.GetFundResponse
+	106, // 164: tombola.v1.LedgerService.UpdateFund:output_type -> tombola.v1.Fund
+	90,  // 165: tombola.v1.LedgerService.ReviewRefunds:output_type -> tombola.v1.Account
+	92,  // 166: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	92,  // 167: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 168: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	95,  // 169: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	95,  // 170: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 171: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	95,  // 172: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	96,  // 173: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	96,  // 174: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 175: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	116, // 176: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	99,  // 177: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	27,  // 178: tombola.v1.LedgerService.WithdrawOutput:output_type -> tombola.v1.WithdrawOutputResponse
+	99,  // 179: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	29,  // 180: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	113, // 181: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	32,  // 182: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	34,  // 183: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	36,  // 184: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	40,  // 185: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	42,  // 186: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	44,  // 187: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	97,  // 188: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	97,  // 189: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	103, // 190: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	61,  // 191: tombola.v1.LedgerService.ListRevoked:output_type -> tombola.v1.ListRevokedResponse
+	63,  // 192: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	48,  // 193: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	48,  // 194: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	48,  // 195: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	66,  // 196: tombola.v1.LedgerService.GetVersions:output_type -> tombola.v1.Versions
+	66,  // 197: tombola.v1.LedgerService.RaiseVersion:output_type -> tombola.v1.Versions
+	52,  // 198: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	59,  // 199: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	117, // 200: tombola.v1.LedgerService.JoinIngest:output_type -> tombola.v1.JoinIngestResponse
+	156, // [156:201] is the sub-list for method output_type
+	111, // [111:156] is the sub-list for method input_type
+	111, // [111:111] is the sub-list for extension type_name
+	111, // [111:111] is the sub-list for extension extendee
+	0,   // [0:111] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -121,7 +121,7 @@ func (p *Payer) coverOrder(c *cover) *v1.BuyBooksRequest_Order {
 // takeCover ends a cover's order. The new book takes the place of one that is near its draw.
 func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
 	if c.inArrears = sale.GetInArrears(); c.inArrears {
-		p.countIssued(c.First.Worker, c.Price)
+		p.issued += c.Price // The ledger tallies it.
 	}
 	bought, ok := p.bought(sale)
 	if !ok {

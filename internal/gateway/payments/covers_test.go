@@ -120,7 +120,7 @@ func TestOnlyAnEarnedDebtIsPutInArrearsAndItThenGetsNoTicket(t *testing.T) {
 		require.True(t, s.PutInArrears(debt, v1.Book_CHARGE_CHARGED))
 		require.Len(t, s.arrears, 1)
 		require.Equal(t, []any{debt.First.Worker[:], uint64(debt.Price), v1.Book_CHARGE_CHARGED}, []any{s.arrears[0].EarnedBy, s.arrears[0].Least, s.arrears[0].Charge})
-		require.EqualValues(t, debt.Price, s.tallies[debt.First.Worker].Value)
+		require.Empty(t, s.tallies, "the ledger tallies arrears")
 		require.EqualValues(t, 1e9, s.networkFund)
 	})
 }

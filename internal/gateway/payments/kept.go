@@ -2,6 +2,7 @@ package payments
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -17,15 +18,16 @@ import (
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // An earned debt that cannot be paid at once is kept in a file, and the gateway's next run hands that to the ledger.
 // From then on only one book can pay it, so two runs cannot both do that. See journal/decisions/payments/kept-debts.md.
 
-// A ledger whose upgrade is not final refuses debts, and is asked again after handOverPause.
+// A ledger that refuses debts is asked again after handOverPause.
 const handOverPause = 10 * time.Second
 
-// A debtFile is an encoded v1.LodgeRequest with only debts.
+// A debtFile is empty, or an encoded v1.LodgeRequest with only debts, after its hash. A damaged id would otherwise be paid as a new debt.
 type debtFile struct {
 	path    string
 	written []byte
@@ -36,12 +38,31 @@ type debtFile struct {
 // KeepDebtsIn comes before Run, and takes up what an earlier run left in the file.
 func (p *Payer) KeepDebtsIn(path string) {
 	var kept v1.LodgeRequest
-	data, err := os.ReadFile(path)
+	data, err := readHashed(path)
 	if err = errors.Join(err, proto.Unmarshal(data, &kept)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Error("could not read what an earlier run owed its workers", "file", path, "error", err)
 		kept.Debts = nil
 	}
 	p.file = debtFile{path, data, kept.Debts}
+}
+
+func hashed(data []byte) []byte {
+	if len(data) == 0 {
+		return nil
+	}
+	return append(new(proof.Sum(data))[:], data...)
+}
+
+func readHashed(path string) ([]byte, error) {
+	stored, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	data := stored[min(len(stored), len(proof.Hash{})):]
+	if !bytes.Equal(stored, hashed(data)) {
+		return nil, errors.New("the file is damaged")
+	}
+	return data, nil
 }
 
 // Keep implements scheduler.Payer.
@@ -63,8 +84,30 @@ func (p *Payer) Keep(d work.Debt, charge v1.Book_Charge) {
 	}
 	order := p.coverOrder(c)
 	order.EarnedBy, order.Charge, order.Pledges = c.First.Worker[:], charge, nil
-	c.kept = &v1.EarnedDebt{Run: p.incarnation[:], Order: order, Round: uint64(p.round), VoidingReport: p.voidingReport(&c.First), VoidBook: c.First.Book[:]}
+	c.kept = &v1.EarnedDebt{
+		Run: p.incarnation[:], Order: order, Report: cmp.Or(c.kept.GetReport(), p.firstUnanswered()),
+		VoidingReport: p.voidingReport(&c.First), VoidBook: c.First.Book[:],
+	}
 	p.keeping.hurry()
+}
+
+// firstUnanswered returns the sequence of the report that is on its way, or else of the next.
+func (p *Payer) firstUnanswered() uint64 {
+	if p.unanswered != nil {
+		return p.reports
+	}
+	return p.reports + 1
+}
+
+// owesFrom returns the report before which all of this run's kept debts are settled, whatever a file may say.
+func (p *Payer) owesFrom() uint64 {
+	from := p.firstUnanswered()
+	for _, d := range p.keptDebts() {
+		if bytes.Equal(d.Run, p.incarnation[:]) {
+			from = min(from, d.Report)
+		}
+	}
+	return from
 }
 
 // keptDebts returns all that the ledger may not have yet.
@@ -89,7 +132,7 @@ func (p *Payer) writeDebts(context.Context) (err error) {
 	if p.file.path == "" || bytes.Equal(data, p.file.written) {
 		return nil
 	}
-	if p.unlocked(func() { err = durable.WriteFile(p.file.path, data, 0o600) }); err == nil {
+	if p.unlocked(func() { err = durable.WriteFile(p.file.path, hashed(data), 0o600) }); err == nil {
 		p.file.written = data
 	}
 	return err

@@ -16,7 +16,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -34,12 +33,16 @@ type debtor struct {
 	cutOff, deaf bool
 	// whileBuying, if set, runs while an order is on its way, and again while its answer is.
 	whileBuying func()
+	// version is the active one.
+	version uint32
 }
 
 const price = 237
 
-func newDebtor(t *testing.T, spare uint64) *debtor {
-	d := &debtor{T: t, machine: money.New(), path: filepath.Join(t.TempDir(), "debts.v1")}
+func newDebtor(t *testing.T, spare uint64) *debtor { return newDebtorAt(t, spare, version.Newest) }
+
+func newDebtorAt(t *testing.T, spare uint64, active uint32) *debtor {
+	d := &debtor{T: t, version: active, machine: money.New(), path: filepath.Join(t.TempDir(), "debts.v1")}
 	worker, rules := proof.Sum([]byte("worker")), money.DefaultRules()
 	rules.BookRounds, rules.BookJobs, rules.ClaimRounds = 30, 1, 2000
 	d.must(&moneyv1.Command{Change: &moneyv1.Command_Found{Found: rules}})
@@ -64,7 +67,7 @@ func newDebtor(t *testing.T, spare uint64) *debtor {
 var callerKey = proof.Sum([]byte("caller"))
 
 func (d *debtor) apply(cmd *moneyv1.Command) money.Result {
-	cmd.Version, cmd.Caller = version.Newest, &moneyv1.Caller{Key: callerKey[:], Admin: true, Gateway: "g0"}
+	cmd.Version, cmd.UnixMs, cmd.Caller = d.version, 1, &moneyv1.Caller{Key: callerKey[:], Admin: true, Gateway: "g0"}
 	return d.machine.Apply(money.Encode(cmd)).(money.Result)
 }
 
@@ -197,20 +200,4 @@ func TestAKeptDebtsCoverIsNotRenewed(t *testing.T) {
 	}
 	require.Len(t, s.sold, 1)
 	require.Equal(t, s.keptDebts()[0].Order.Id, s.Repay(debt).Book.ID[:])
-}
-
-func TestAnOldFilePaysNoDebtWhoseVoidCameTooLate(t *testing.T) {
-	const symptom = "the result is paid twice"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
-	d := newDebtor(t, 1e6)
-	d.Void(d.first, 0, v1.Tally_CAUSE_LATE)
-	d.earn()
-	d.draw(100)
-	d.report()
-	d.report()
-	d.startRun(d.rules)
-	d.draw(100)
-	require.EqualValues(t, price, d.inspect().Workers[0].Won, symptom)
 }

@@ -84,6 +84,9 @@ func (p *Payer) lodge(ctx context.Context) (err error) {
 		if !s.void {
 			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
 		}
+		if s.pays != nil {
+			request.Debts = append(request.Debts, s.pays) // Its book may have gone back unclaimed, while this gateway was cut off.
+		}
 	}
 	charges := p.charges[:min(len(p.charges), money.MaxStubs-len(request.Stubs))]
 	chargesEnd := p.charged + len(charges)

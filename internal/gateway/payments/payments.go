@@ -181,13 +181,9 @@ func (p *Payer) issue(name string, rerun bool, price ticket.Amount, worker proof
 func (p *Payer) ticket(b *book, slice ticket.Slice, worker proof.Key, job proof.Hash) *work.Pay {
 	pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
 	p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
-	p.countIssued(worker, slice.Size)
-	return pay
-}
-
-func (p *Payer) countIssued(worker proof.Key, price ticket.Amount) {
 	tally := p.tallyOf(worker)
-	p.issued, tally.Tickets, tally.Value = p.issued+price, tally.Tickets+1, tally.Value+uint64(price)
+	p.issued, tally.Tickets, tally.Value = p.issued+slice.Size, tally.Tickets+1, tally.Value+uint64(slice.Size)
+	return pay
 }
 
 // cut takes a slice of the oldest book that has room, and closes those before it.

@@ -165,6 +165,7 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 		open = 0 // The books are closed for good.
 	}
 	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
+	request.OwesFrom = p.owesFrom()
 	return more
 }
 

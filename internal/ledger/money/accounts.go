@@ -117,6 +117,9 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 		if left := a.Deposit + a.Reserve + a.Escrow; r.Delete && left > 0 {
 			return Refuse(Unmet, "account %q still has %d, of which %d is in escrow; withdraw it all first", a.Name, left, a.Escrow)
 		}
+		if r.Delete && !a.Deleted && a.Arrears > 0 {
+			return Refuse(Unmet, "account %q still owes its workers %d; fund it, or pay that with `tombola fund approve`, first", a.Name, a.Arrears)
+		}
 		if a.Deleted = a.Deleted || r.Delete; r.Suspended != nil {
 			a.Suspended = *r.Suspended
 		}

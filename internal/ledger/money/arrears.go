@@ -26,6 +26,7 @@ func (s *state) keepAsArrears(incarnation []byte, order *pb.BuyBooksRequest_Orde
 		a.unpaid = append(a.unpaid, &moneyv1.UnpaidOrder{Run: incarnation, Order: order})
 		a.Arrears += order.Least
 		s.fund.Arrears += order.Least
+		s.tallyOrder(order)
 		s.feed.touch(a.Account)
 		s.payArrears(a) // The order itself may have had no right to the reserve.
 	}

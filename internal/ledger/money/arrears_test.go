@@ -83,14 +83,16 @@ func TestArrearsArePaidOnceFromTheNextMoneyWithNoGateway(t *testing.T) {
 }
 
 func TestStaffCanApproveAnAdvanceForArrears(t *testing.T) {
-	w, _ := arrearsWorld(t)
+	w := newWorld(t, fundRules())
+	w.addAccount("dry", 40, 0)
+	w.pay("dry", "w1", 40)
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "dry", Delete: true})
+	require.True(t, w.sale("g0", w.lateOrder("dry", 240)).InArrears)
 	approve := func(amount uint64) *pb.ReviewRefundsRequest {
 		return &pb.ReviewRefundsRequest{RequestId: w.id(), Account: "dry", Approve: amount}
 	}
 	w.refused(money.Unmet, admin, approve(240))
 	w.fill(funds)
-	w.pay("dry", "w1", 40)
-	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "dry", Delete: true})
 	w.awaitRefunds()
 	require.Zero(t, w.worker("w0").Won)
 	w.refused(money.Unmet, admin, approve(241))
@@ -153,9 +155,19 @@ func TestMalformedDebtsAreIgnored(t *testing.T) {
 	others.Id = w.buy("g0", w.order("acme", 1000, 1000)).ID[:]
 	debts := []*pb.EarnedDebt{{}, {Run: []byte{1}, Order: w.lateOrder("acme", 240)}}
 	for _, order := range []*pb.BuyBooksRequest_Order{stranger, shortID, others, w.lateOrder("nobody", 240), w.lateOrder("acme", 0)} {
-		debts = append(debts, &pb.EarnedDebt{Run: key("g0"), Order: order})
+		debts = append(debts, &pb.EarnedDebt{Run: key("g0"), Order: order, Report: 1})
 	}
 	w.must(gateway("g0"), &moneyv1.Lodging{Request: &pb.LodgeRequest{Run: key("g0"), Debts: debts}})
 	w.advance(3)
 	require.Zero(t, w.account("acme").Paid)
+}
+
+func TestAnAccountWithArrearsCannotBeDeleted(t *testing.T) {
+	w, _ := arrearsWorld(t)
+	w.pay("dry", "w1", 40)
+	deletion := &pb.UpdateAccountRequest{RequestId: w.id(), Account: "dry", Delete: true}
+	w.refused(money.Unmet, admin, deletion)
+	w.must(admin, &pb.FundAccountRequest{RequestId: w.id(), Account: "dry", Deposit: 240})
+	w.advance(1)
+	w.must(admin, deletion)
 }

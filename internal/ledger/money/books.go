@@ -47,7 +47,12 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 		return nil, Refuse(Invalid, "the request has %d orders; send at most %d at a time", len(r.Orders), maxOrders)
 	}
 	reply := &pb.BuyBooksResponse{Sales: make([]*pb.BuyBooksResponse_Sale, len(r.Orders))}
+	run := s.findRun(r.Run)
 	for i, order := range r.Orders {
+		if hasPaidWhole(run, order.Id) { // It became arrears, and the run never heard that.
+			reply.Sales[i] = &pb.BuyBooksResponse_Sale{NoFunds: true, InArrears: true}
+			continue
+		}
 		sale := &pb.BuyBooksResponse_Sale{}
 		switch b, err := s.sell(r.Run, order); {
 		case err != nil:
@@ -188,6 +193,7 @@ func (s *state) giveBack(b *book) {
 }
 
 func (s *state) forget(b *book) {
+	s.rememberIfPaidWhole(b)
 	s.unfile(b)
 	delete(s.books, ticket.BookID(b.Id))
 	if b.Payment != nil {

@@ -37,6 +37,16 @@ func (g *gateway) incarnation(key []byte) *moneyv1.Runs_Run {
 	return nil
 }
 
+// findRun returns the incarnation that has a key, of any gateway, or nil.
+func (s *state) findRun(key []byte) *moneyv1.Runs_Run {
+	for _, g := range s.gateways {
+		if run := g.incarnation(key); run != nil {
+			return run
+		}
+	}
+	return nil
+}
+
 func (s *state) checkIncarnation(name string, key []byte) error {
 	if g := s.gateways[name]; g == nil || g.incarnation(key) == nil {
 		return Refuse(Denied, "key %.32x is not a recent run of gateway %q; start the run first", key, name)
@@ -65,10 +75,8 @@ func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 	if g != nil && g.incarnation(r.Run) != nil {
 		return nil
 	}
-	for _, other := range s.gateways {
-		if other.incarnation(r.Run) != nil {
-			return Refuse(Taken, "key %x is a run of another gateway; make a new key at each start", r.Run)
-		}
+	if s.findRun(r.Run) != nil {
+		return Refuse(Taken, "key %x is a run of another gateway; make a new key at each start", r.Run)
 	}
 	if g == nil {
 		if len(s.gateways) >= maxGateways {
@@ -81,7 +89,11 @@ func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 		quietest := slices.MinFunc(g.incarnations, func(a, b *moneyv1.Runs_Run) int { return cmp.Compare(a.Heard, b.Heard) })
 		g.incarnations = slices.DeleteFunc(g.incarnations, func(incarnation *moneyv1.Runs_Run) bool { return incarnation == quietest })
 	}
-	g.incarnations = append(g.incarnations, &moneyv1.Runs_Run{Start: r, Heard: s.round})
+	run := &moneyv1.Runs_Run{Start: r, Heard: s.round}
+	if s.since(version7) {
+		run.OwesFrom = 1
+	}
+	g.incarnations = append(g.incarnations, run)
 	s.announce(g, r)
 	return nil
 }
@@ -120,14 +132,19 @@ func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 	if g.Absent || s.round-g.incarnation(g.Run).Heard > supersededAfter {
 		s.announce(g, incarnation.Start)
 	}
-	if r.Sequence > incarnation.Sequence {
+	isNew := r.Sequence > incarnation.Sequence
+	if isNew {
 		if incarnation.Sequence = r.Sequence; s.since(version5) {
 			incarnation.Unsettled = r.Unsettled
 		}
 		s.tally(r.Tallies)
 		s.countPassed(r.Passed)
 	}
-	return s.voidOnce(incarnation, r)
+	answer := s.voidOnce(incarnation, r)
+	if isNew && s.since(version7) {
+		s.followDebts(incarnation, r, answer)
+	}
+	return answer
 }
 
 // voidOnce gives a repeat its first answer. Its books may have been paid out since, and their voids would then seem to have come too late.

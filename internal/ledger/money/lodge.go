@@ -25,11 +25,8 @@ func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
 		return err
 	}
 	all := slices.Concat(r.Stubs, r.Charges, r.Flagged)
-	if count := len(all) + len(r.Debts); count > MaxStubs {
+	if count := max(len(all), len(r.Debts)); count > MaxStubs {
 		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", count, MaxStubs)
-	}
-	if len(r.Debts) > 0 && s.format < version7 {
-		return Refuse(Unmet, "the ledger takes no debts until `tombola upgrade finalize`")
 	}
 	for _, stub := range r.Stubs {
 		if err := checkKey("worker", stub.GetWorker()); err != nil {
@@ -78,7 +75,7 @@ func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
 		s.lodgeStub(stub, l.Entropy)
 	}
 	for _, debt := range l.Request.Debts {
-		s.takeOverDebt(debt, l.Entropy)
+		s.takeOverDebt(debt)
 	}
 	s.charge(l.Request.Flagged, pb.Book_CHARGE_FLAGGED, l.Entropy)
 	s.charge(l.Request.Charges, pb.Book_CHARGE_CHARGED, l.Entropy)

@@ -239,6 +239,9 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		}
 		if r.Books {
 			books, _ = m.dueBooks()
+			for _, u := range m.allArrears() {
+				reply.Arrears = append(reply.Arrears, &pb.BuyBooksRequest{Run: u.Run, Orders: []*pb.BuyBooksRequest_Order{u.Order}})
+			}
 		}
 		return reply, nil
 	})

@@ -13,4 +13,4 @@ A gateway that stopped tried once, and forgot the rest. One that lived dropped a
 `TestAnEarnedDebtIsPaidOrKeptAtOnceAndNeverLapses` is for the scheduler. On real processes the worker now gets 41, with either signal.
 
 **Cost.** A synced write of one small file when such a debt comes or goes. A new field in the ledger's log, so the ledger takes no debts until the upgrade is final.
-A gateway that crashes and stays away for an hour of rounds, or loses its disk, still loses them.
+A gateway that crashes and loses its disk still loses them. This fix [made a bug of its own](old-debt-file-pays-twice.md).

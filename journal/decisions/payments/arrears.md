@@ -17,7 +17,7 @@ The first and the last rows are from tests. The others are from reasoning, and w
 
 **The design.** Once a debt is earned, its cover's order names the worker and the job's charge. If the ledger cannot sell that book, it keeps the order, and the gateway forgets the debt.
 When the account gets money, in its deposit or its reserve, the ledger fills the order itself: an ordinary book, under the order's id, that this worker wins in the next round. So holds, refunds, statements and repeats need no case of their own.
-`fund approve` beyond an account's refunds advances the rest, for one that will never be funded again. It works on a deleted account.
+`fund approve` beyond an account's refunds advances the rest, for one that will never be funded again. An account cannot be deleted while it has arrears, since it could then never be funded. If they come after its deletion, the approval still works.
 
 **A wrong first version** paid arrears before it collected the fund's advance, so that workers came first. An advance that is left over comes back through the deposit, and the tenant's own arrears would have taken it. `TestAnAdvanceThatIsLeftOverPaysNoArrears` keeps the order.
 

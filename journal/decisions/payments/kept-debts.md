@@ -15,13 +15,26 @@ Only the last was built. The others are from reasoning.
 **The design.** A debt's cover is a book of exactly its price, and a book pays once. So a kept debt has one book id for good: that of the cover that it has, or of the one that it orders. Its cover is never renewed, and it takes no slice of a shared book.
 The file has that order. Given it, the ledger makes the worker the winner of that book, or keeps the order as [arrears](arrears.md) if there is no such book. Both are safe to repeat, so nothing waits for the file.
 
-- **The void may not have arrived.** The first ticket then stands, and is the pay. So the file names the report that has the void, and the ledger looks at that run's last report and its answer.
-- **The ledger forgets a book** `receipt_rounds` after it is paid. So it ignores a debt that is older than that.
+**A wrong first plan** was to have the next run send the first ticket's void again. After the draw the ledger answers "too late", whether or not it took the first.
 
-**A wrong first plan** was to have the next run send the void again. After the draw the ledger answers "too late", whether or not it took the first.
+## The ledger decides what is still owed
 
-**Open, and new with this design.** A tester showed that an old file can pay a result twice. The void must have come too late, and the run must have reported again, before the disk goes back to a copy from under an hour before.
-The ledger keeps only a run's last answer, and takes a later report to mean that the void was taken. It should keep each run's books with untaken voids for `receipt_rounds`. That was not reached.
-The design stays, since the old loss took only a restart. `TestAnOldFilePaysNoDebtWhoseVoidCameTooLate` is marked.
+A file says only what may be owed. Two things can have paid it since: its own book, which the ledger forgets after `receipt_rounds`, or its first ticket, if the void was not taken.
+
+| Option | Outcome |
+|---|---|
+| Ignore a debt after `receipt_rounds`, and go by the run's last answer | Built first. [An old file paid twice](../../bugs/payments/old-debt-file-pays-twice.md), and a gateway that was away for an hour lost its debts. It fails 32 of the 200 seeds below |
+| Keep untaken voids for `receipt_rounds` too | It mends the first, and keeps the hour. Not built |
+| Keep every debt's id for ever | It grows with each late result, in every snapshot. Not built |
+| Have the ledger pay every kept debt | Most late results are kept for a moment, and their workers would get no ticket. Not built |
+| **Each report says how far its run has settled its debts** | 0 of 200 |
+
+A debt is dated by its run's reports, and each report names the date of the oldest that is open. The ledger ignores any older debt. For the rest it remembers, with the run, each book whose voids it did not take, and each forgotten book that one ticket may have won whole.
+So a living run leaves nothing behind, and a dead one's memory stands still until it is one of over 16 runs of its gateway. A debt whose void has not come waits with the run, since a dead run's report can reach the log late.
+A run that pays a kept debt itself lodges the debt with its ticket, in case the book has expired. The file has a hash.
+
+`TestADebtIsPaidOnceFromAnyFileAtAnyTime` has the 200 seeds.
+
+**Left.** The ledger remembers none of this before the upgrade is final, so it ignores a debt that was kept before then. A lost or damaged disk loses a debt that no ledger node had heard of.
 
 **Not kept:** a result that could be a copy, and still waits for its 20 in time. It is not earned, and the count is in memory.

@@ -2373,10 +2373,17 @@ type Runs_Run struct {
 	// From its newest report: the first draw for which it may have more voids, or 0.
 	Unsettled uint64 `protobuf:"varint,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	// Since version 7: the answer to its newest report that had voids, and that report's hash, for a repeat of it.
-	Answer        *v1.ReportResponse `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
-	Answered      []byte             `protobuf:"bytes,6,opt,name=answered,proto3" json:"answered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Answer   *v1.ReportResponse `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	Answered []byte             `protobuf:"bytes,6,opt,name=answered,proto3" json:"answered,omitempty"`
+	// Since version 7: its debts from before this report are settled, or too old to judge. At 0, all are.
+	OwesFrom uint64 `protobuf:"varint,7,opt,name=owes_from,json=owesFrom,proto3" json:"owes_from,omitempty"`
+	// For its other debts: the books whose voids were not taken, and those that one ticket may have won whole and that are forgotten.
+	UntakenVoids []*Runs_BookMark `protobuf:"bytes,8,rep,name=untaken_voids,json=untakenVoids,proto3" json:"untaken_voids,omitempty"`
+	PaidWhole    []*Runs_BookMark `protobuf:"bytes,9,rep,name=paid_whole,json=paidWhole,proto3" json:"paid_whole,omitempty"`
+	// Its debts whose voiding_report has not come.
+	DebtsAwaitingVoids []*v1.EarnedDebt `protobuf:"bytes,10,rep,name=debts_awaiting_voids,json=debtsAwaitingVoids,proto3" json:"debts_awaiting_voids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Runs_Run) Reset() {
@@ -2447,6 +2454,87 @@ func (x *Runs_Run) GetAnswer() *v1.ReportResponse {
 func (x *Runs_Run) GetAnswered() []byte {
 	if x != nil {
 		return x.Answered
+	}
+	return nil
+}
+
+func (x *Runs_Run) GetOwesFrom() uint64 {
+	if x != nil {
+		return x.OwesFrom
+	}
+	return 0
+}
+
+func (x *Runs_Run) GetUntakenVoids() []*Runs_BookMark {
+	if x != nil {
+		return x.UntakenVoids
+	}
+	return nil
+}
+
+func (x *Runs_Run) GetPaidWhole() []*Runs_BookMark {
+	if x != nil {
+		return x.PaidWhole
+	}
+	return nil
+}
+
+func (x *Runs_Run) GetDebtsAwaitingVoids() []*v1.EarnedDebt {
+	if x != nil {
+		return x.DebtsAwaitingVoids
+	}
+	return nil
+}
+
+type Runs_BookMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The report that had its voids, or else the run's next one.
+	Report        uint64 `protobuf:"varint,1,opt,name=report,proto3" json:"report,omitempty"`
+	Book          []byte `protobuf:"bytes,2,opt,name=book,proto3" json:"book,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Runs_BookMark) Reset() {
+	*x = Runs_BookMark{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Runs_BookMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Runs_BookMark) ProtoMessage() {}
+
+func (x *Runs_BookMark) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Runs_BookMark.ProtoReflect.Descriptor instead.
+func (*Runs_BookMark) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15, 1}
+}
+
+func (x *Runs_BookMark) GetReport() uint64 {
+	if x != nil {
+		return x.Report
+	}
+	return 0
+}
+
+func (x *Runs_BookMark) GetBook() []byte {
+	if x != nil {
+		return x.Book
 	}
 	return nil
 }
@@ -2623,17 +2711,26 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"X\n" +
 	"\vUnpaidOrder\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x127\n" +
-	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\xab\x02\n" +
+	"\x05order\x18\x02 \x01(\v2!.tombola.v1.BuyBooksRequest.OrderR\x05order\"\xd0\x04\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xd8\x01\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\xc5\x03\n" +
 	"\x03Run\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tombola.v1.StartRunRequestR\x05start\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x1c\n" +
 	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\x122\n" +
 	"\x06answer\x18\x05 \x01(\v2\x1a.tombola.v1.ReportResponseR\x06answer\x12\x1a\n" +
-	"\banswered\x18\x06 \x01(\fR\banswered\"H\n" +
+	"\banswered\x18\x06 \x01(\fR\banswered\x12\x1b\n" +
+	"\towes_from\x18\a \x01(\x04R\bowesFrom\x12D\n" +
+	"\runtaken_voids\x18\b \x03(\v2\x1f.tombola.money.v1.Runs.BookMarkR\funtakenVoids\x12>\n" +
+	"\n" +
+	"paid_whole\x18\t \x03(\v2\x1f.tombola.money.v1.Runs.BookMarkR\tpaidWhole\x12H\n" +
+	"\x14debts_awaiting_voids\x18\n" +
+	" \x03(\v2\x16.tombola.v1.EarnedDebtR\x12debtsAwaitingVoids\x1a6\n" +
+	"\bBookMark\x12\x16\n" +
+	"\x06report\x18\x01 \x01(\x04R\x06report\x12\x12\n" +
+	"\x04book\x18\x02 \x01(\fR\x04book\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\xc9\x01\n" +
@@ -2663,7 +2760,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Forget)(nil),                       // 1: tombola.money.v1.Forget
@@ -2689,151 +2786,156 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	nil,                                  // 21: tombola.money.v1.Lineage.LastChangesEntry
 	(*Convict_Refund)(nil),               // 22: tombola.money.v1.Convict.Refund
 	(*Runs_Run)(nil),                     // 23: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 24: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 25: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 26: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 27: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 28: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 29: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 30: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 31: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 32: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 33: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 34: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 35: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 36: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 37: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 38: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 39: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 40: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 41: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 42: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 43: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 44: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 45: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 46: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.BackupRequest)(nil),             // 47: tombola.v1.BackupRequest
-	(*v1.UpdateFundRequest)(nil),         // 48: tombola.v1.UpdateFundRequest
-	(*v1.ReviewRefundsRequest)(nil),      // 49: tombola.v1.ReviewRefundsRequest
-	(*v1.CreateSigningKeyRequest)(nil),   // 50: tombola.v1.CreateSigningKeyRequest
-	(*v1.RevokeSigningKeyRequest)(nil),   // 51: tombola.v1.RevokeSigningKeyRequest
-	(*v1.Ingest)(nil),                    // 52: tombola.v1.Ingest
-	(*v1.RaiseVersionRequest)(nil),       // 53: tombola.v1.RaiseVersionRequest
-	(*Replay)(nil),                       // 54: tombola.money.v1.Replay
-	(*v1.JoinWorkerRequest)(nil),         // 55: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 56: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 57: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 58: tombola.v1.Stub
-	(*v1.Fund)(nil),                      // 59: tombola.v1.Fund
-	(*History)(nil),                      // 60: tombola.money.v1.History
-	(*Recovery)(nil),                     // 61: tombola.money.v1.Recovery
-	(*v1.Life)(nil),                      // 62: tombola.v1.Life
-	(*v1.Change)(nil),                    // 63: tombola.v1.Change
-	(v1.Worker_Standing)(0),              // 64: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 65: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 66: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 67: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 68: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 69: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 70: tombola.v1.Day
-	(*v1.BuyBooksRequest_Order)(nil),     // 71: tombola.v1.BuyBooksRequest.Order
-	(*v1.Book)(nil),                      // 72: tombola.v1.Book
-	(*v1.LastChange)(nil),                // 73: tombola.v1.LastChange
-	(*v1.ReportResponse)(nil),            // 74: tombola.v1.ReportResponse
+	(*Runs_BookMark)(nil),                // 24: tombola.money.v1.Runs.BookMark
+	(*v1.Rules)(nil),                     // 25: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 26: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 27: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 28: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 29: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 30: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 31: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 32: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 33: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 34: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 35: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 36: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 37: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 38: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 39: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 40: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 41: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 42: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 43: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 44: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 45: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 46: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 47: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.BackupRequest)(nil),             // 48: tombola.v1.BackupRequest
+	(*v1.UpdateFundRequest)(nil),         // 49: tombola.v1.UpdateFundRequest
+	(*v1.ReviewRefundsRequest)(nil),      // 50: tombola.v1.ReviewRefundsRequest
+	(*v1.CreateSigningKeyRequest)(nil),   // 51: tombola.v1.CreateSigningKeyRequest
+	(*v1.RevokeSigningKeyRequest)(nil),   // 52: tombola.v1.RevokeSigningKeyRequest
+	(*v1.Ingest)(nil),                    // 53: tombola.v1.Ingest
+	(*v1.RaiseVersionRequest)(nil),       // 54: tombola.v1.RaiseVersionRequest
+	(*Replay)(nil),                       // 55: tombola.money.v1.Replay
+	(*v1.JoinWorkerRequest)(nil),         // 56: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 57: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 58: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 59: tombola.v1.Stub
+	(*v1.Fund)(nil),                      // 60: tombola.v1.Fund
+	(*History)(nil),                      // 61: tombola.money.v1.History
+	(*Recovery)(nil),                     // 62: tombola.money.v1.Recovery
+	(*v1.Life)(nil),                      // 63: tombola.v1.Life
+	(*v1.Change)(nil),                    // 64: tombola.v1.Change
+	(v1.Worker_Standing)(0),              // 65: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 66: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 67: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 68: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 69: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 70: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 71: tombola.v1.Day
+	(*v1.BuyBooksRequest_Order)(nil),     // 72: tombola.v1.BuyBooksRequest.Order
+	(*v1.Book)(nil),                      // 73: tombola.v1.Book
+	(*v1.LastChange)(nil),                // 74: tombola.v1.LastChange
+	(*v1.ReportResponse)(nil),            // 75: tombola.v1.ReportResponse
+	(*v1.EarnedDebt)(nil),                // 76: tombola.v1.EarnedDebt
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	3,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	24, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	25, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	26, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	27, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	28, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	29, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	30, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	31, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	32, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	33, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	34, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	25, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	26, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	27, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	28, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	29, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	30, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	31, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	32, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	33, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	34, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	35, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	6,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	35, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	36, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	7,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	36, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	37, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	38, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	39, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	37, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	38, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	39, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	40, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	8,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	40, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	41, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	42, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	43, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	44, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	41, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	42, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	43, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	44, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	45, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	4,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	45, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	46, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	47, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	46, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	47, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	48, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
 	1,  // 29: tombola.money.v1.Command.forget:type_name -> tombola.money.v1.Forget
-	48, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
-	49, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
-	50, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
-	51, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
-	52, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
+	49, // 30: tombola.money.v1.Command.update_fund:type_name -> tombola.v1.UpdateFundRequest
+	50, // 31: tombola.money.v1.Command.review_refunds:type_name -> tombola.v1.ReviewRefundsRequest
+	51, // 32: tombola.money.v1.Command.create_signing_key:type_name -> tombola.v1.CreateSigningKeyRequest
+	52, // 33: tombola.money.v1.Command.revoke_signing_key:type_name -> tombola.v1.RevokeSigningKeyRequest
+	53, // 34: tombola.money.v1.Command.list_ingest:type_name -> tombola.v1.Ingest
 	5,  // 35: tombola.money.v1.Command.note_recording_store:type_name -> tombola.money.v1.RecordingStore
-	53, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
+	54, // 36: tombola.money.v1.Command.raise_version:type_name -> tombola.v1.RaiseVersionRequest
 	2,  // 37: tombola.money.v1.Forget.gone:type_name -> tombola.money.v1.Forgetting
-	40, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
-	54, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
-	55, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	56, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	57, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	24, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	41, // 38: tombola.money.v1.Caller.holder:type_name -> tombola.v1.Holder
+	55, // 39: tombola.money.v1.Restore.replay:type_name -> tombola.money.v1.Replay
+	56, // 40: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	57, // 41: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	58, // 42: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	25, // 43: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	12, // 44: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	13, // 45: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
 	15, // 46: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
 	16, // 47: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
 	17, // 48: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	36, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	37, // 49: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
 	18, // 50: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	25, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	58, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	26, // 51: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	59, // 52: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
 	11, // 53: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
 	18, // 54: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
 	10, // 55: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
 	2,  // 56: tombola.money.v1.Snapshot.forgetting:type_name -> tombola.money.v1.Forgetting
-	59, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
-	60, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
-	61, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
-	52, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
+	60, // 57: tombola.money.v1.Snapshot.fund:type_name -> tombola.v1.Fund
+	61, // 58: tombola.money.v1.Snapshot.history:type_name -> tombola.money.v1.History
+	62, // 59: tombola.money.v1.Snapshot.recovery:type_name -> tombola.money.v1.Recovery
+	53, // 60: tombola.money.v1.Snapshot.ingests:type_name -> tombola.v1.Ingest
 	14, // 61: tombola.money.v1.Snapshot.arrears:type_name -> tombola.money.v1.UnpaidOrder
 	5,  // 62: tombola.money.v1.Snapshot.recording_store:type_name -> tombola.money.v1.RecordingStore
-	40, // 63: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
-	62, // 64: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	62, // 65: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	41, // 63: tombola.money.v1.Snapshot.callers:type_name -> tombola.v1.Holder
+	63, // 64: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	63, // 65: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
 	20, // 66: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
 	17, // 67: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
 	21, // 68: tombola.money.v1.Lineage.last_changes:type_name -> tombola.money.v1.Lineage.LastChangesEntry
-	63, // 69: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
+	64, // 69: tombola.money.v1.Lineage.release:type_name -> tombola.v1.Change
 	22, // 70: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	64, // 71: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	65, // 72: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	30, // 73: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	66, // 74: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	67, // 75: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	68, // 76: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	40, // 77: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	69, // 78: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	70, // 79: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	71, // 80: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
+	65, // 71: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	66, // 72: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	31, // 73: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	67, // 74: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	68, // 75: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	69, // 76: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	41, // 77: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	70, // 78: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	71, // 79: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	72, // 80: tombola.money.v1.UnpaidOrder.order:type_name -> tombola.v1.BuyBooksRequest.Order
 	23, // 81: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	72, // 82: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	73, // 82: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
 	19, // 83: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	73, // 84: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
-	37, // 85: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	74, // 86: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
-	87, // [87:87] is the sub-list for method output_type
-	87, // [87:87] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	74, // 84: tombola.money.v1.Lineage.LastChangesEntry.value:type_name -> tombola.v1.LastChange
+	38, // 85: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	75, // 86: tombola.money.v1.Runs.Run.answer:type_name -> tombola.v1.ReportResponse
+	24, // 87: tombola.money.v1.Runs.Run.untaken_voids:type_name -> tombola.money.v1.Runs.BookMark
+	24, // 88: tombola.money.v1.Runs.Run.paid_whole:type_name -> tombola.money.v1.Runs.BookMark
+	76, // 89: tombola.money.v1.Runs.Run.debts_awaiting_voids:type_name -> tombola.v1.EarnedDebt
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2900,7 +3002,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
