@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -143,6 +144,37 @@ func TestVerdictsThatNoGatewayHearsReachViewersRecordingsAndClips(t *testing.T) 
 		})
 		require.Contains(t, n.tombola("verify", kept.Playlist).ok(), "4 segments")
 	}
+}
+
+// The referee's own output has the first two parts that were shown, and differs in the third. The gateway that showed them is dead.
+func TestTheRightPartsOfAWrongWholeAreServedAgain(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2})
+	g := n.Gateways[0]
+	b, v := n.lowLatencyBroadcaster("news", g), n.viewer("news")
+	a, answer := b.showTwoParts()
+	a.finish()
+	n.requireListed(<-answer)
+	whole, _ := v.receipts(g, a.Position, 0)
+	evidence := &v1.Evidence{SourceStatement: canon.Marshal(&a.Source), Source: a.data}
+	for i, part := range v.parts(g, a.Position) {
+		if i == 2 {
+			part[len(part)-1] ^= 1
+		}
+		evidence.RefereeOutput = append(evidence.RefereeOutput, part[min(i, 1)*mpegts.TablesBytes:]...)
+	}
+	g.Kill()
+	n.Gateways = n.Gateways[1:]
+
+	referee, err := identity.Load(n.Referees[0].KeyFile())
+	require.NoError(t, err)
+	ledger := client.New(n.Network, referee)
+	defer ledger.Close()
+	_, err = ledger.Convict(bounded(t), n.verdictBy(referee, whole).Request())
+	require.NoError(t, err)
+	v.awaitGone(whole, "012345 whole")
+	n.restartRefereeWithVerdicts(evidence, whole)
+	v.awaitGone(whole, "--2345 whole")
 }
 
 func TestAVerdictReachesARecordingOfABroadcastThatARestoreHasLost(t *testing.T) {

@@ -73,6 +73,9 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 	if canon.Unmarshal(r.Receipt, &receipt) != nil || !receipt.Worker.Signs(s.network.Key, &receipt) {
 		return nil, money.Refuse(money.Invalid, "the receipt is not signed by the worker that it names")
 	}
+	if !playlist.ValidPartHashes(r.RightPartHashes) {
+		return nil, money.Refuse(money.Invalid, "a rendition has at most %d parts, and the hash of each has %d bytes", proof.MaxParts, len(proof.Hash{}))
+	}
 	if referee := peerOf(ctx).Name; s.machine.Revoked(proof.RoleReferee, referee) {
 		return nil, money.Refuse(money.Denied, "referee %q is revoked", referee)
 	}
@@ -81,7 +84,7 @@ func (s *service) WithdrawOutput(ctx context.Context, r *pb.WithdrawOutputReques
 		earlierBroadcast = r.Broadcast
 	}
 	wrong := playlist.Withdrawal{Position: receipt.Job.Position, ResultID: playlist.ResultIDOf(&receipt)}
-	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast)
+	return &pb.WithdrawOutputResponse{}, s.playlists.Withdraw(ctx, receipt.Job.Channel, wrong, earlierBroadcast, r.RightPartHashes)
 }
 
 func (s *service) ConfirmWithdrawal(ctx context.Context, r *pb.ConfirmWithdrawalRequest) (*pb.ConfirmWithdrawalResponse, error) {

@@ -29,10 +29,10 @@ const (
 )
 
 // fileWithdrawal reports false if the referee has stopped first, or cannot keep the file.
-func (w *worker) fileWithdrawal(cheat proof.Key, filed *pb.FiledVerdict) (kept bool) {
+func (w *worker) fileWithdrawal(cheat proof.Key, filed *pb.FiledVerdict, rightPartHashes [][]byte) (kept bool) {
 	filed.LifeUnixMs = w.life.Load()
 	answered := w.askLedger("withdraw a wrong output", cheat, func(ctx context.Context) error {
-		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{Receipt: filed.Receipt, Broadcast: filed.Broadcast})
+		_, err := w.ledger.WithdrawOutput(ctx, &pb.WithdrawOutputRequest{Receipt: filed.Receipt, Broadcast: filed.Broadcast, RightPartHashes: rightPartHashes})
 		return err
 	})
 	if !answered {
@@ -57,7 +57,7 @@ func (w *worker) refileWithdrawals() {
 		data, failure := os.ReadFile(filepath.Join(w.cfg.Dir, file.Name()))
 		failure = errors.Join(failure, proto.Unmarshal(data, filed), canon.Unmarshal(filed.Receipt, claim))
 		if failure == nil && filed.LifeUnixMs != w.life.Load() && w.alive.Err() == nil {
-			w.fileWithdrawal(claim.Worker, filed)
+			w.fileWithdrawal(claim.Worker, filed, nil) // No part outlasts a restore.
 		}
 		err = errors.Join(err, failure)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -121,7 +122,7 @@ func (w *worker) tellLedger(verdict *work.Verdict, evidence *pb.Evidence) (answe
 	w.mu.Unlock()
 
 	withdrawalAnswered := make(chan bool, 1)
-	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence.SourceStatement) }()
+	go func() { withdrawalAnswered <- w.withdrawOutput(&verdict.Claim, evidence) }()
 	var depositErr error
 	// A worker that is banned already has a conviction for another job.
 	if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
@@ -191,15 +192,27 @@ func (w *worker) file(verdict *work.Verdict) (conviction *pb.Conviction) {
 }
 
 // withdrawOutput is for every verdict, since only the ledger knows whether the output was shown.
-func (w *worker) withdrawOutput(claim *proof.Receipt, sourceStatement []byte) (answered bool) {
+func (w *worker) withdrawOutput(claim *proof.Receipt, evidence *pb.Evidence) (answered bool) {
 	filed := &pb.FiledVerdict{Receipt: canon.Marshal(claim)}
-	if source, _, ok := proof.ParseInput(w.network.Key, &claim.Job, sourceStatement); ok {
+	if source, _, ok := proof.ParseInput(w.network.Key, &claim.Job, evidence.SourceStatement); ok {
 		filed.Broadcast = source.Broadcast
 	}
 	c := w.caseOf(claim.Worker)
 	c.withdrawing.Lock()
 	defer c.withdrawing.Unlock()
-	return w.fileWithdrawal(claim.Worker, filed)
+	return w.fileWithdrawal(claim.Worker, filed, w.rightPartHashes(&claim.Job, evidence))
+}
+
+// rightPartHashes cuts the referee's output of a whole rendition as a gateway would. It returns none for a verdict on a part.
+func (w *worker) rightPartHashes(job *proof.Job, evidence *pb.Evidence) (hashes [][]byte) {
+	source, part, err := engine.ExpectEvidence(w.network, job, evidence.SourceStatement, evidence.Source)
+	if err != nil || part != nil {
+		return nil
+	}
+	for _, hash := range source.HashesOfEarlyParts(job.Profile, evidence.RefereeOutput) {
+		hashes = append(hashes, hash[:])
+	}
+	return hashes
 }
 
 // askLedger repeats a call about a verdict until the ledger answers, or the referee has stopped.

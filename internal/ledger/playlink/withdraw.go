@@ -10,11 +10,13 @@ import (
 )
 
 // Withdraw returns once a channel's group knows that an output is wrong, or need not know. It fails on a node that does not lead that group.
-// earlierBroadcast is as in the command.
-func (s *Server) Withdraw(ctx context.Context, channel string, wrong playlist.Withdrawal, earlierBroadcast uint64) error {
-	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), ResultIds: [][]byte{wrong.ResultID[:]}, EarlierBroadcast: earlierBroadcast}
+// earlierBroadcast and rightPartHashes are as in the command.
+func (s *Server) Withdraw(ctx context.Context, channel string, wrong playlist.Withdrawal, earlierBroadcast uint64, rightPartHashes [][]byte) error {
+	withdraw := &pb.Withdraw{Position: uint64(wrong.Position), ResultIds: [][]byte{wrong.ResultID[:]}, EarlierBroadcast: earlierBroadcast, RightPartHashes: rightPartHashes}
 	cmd := &pb.Command{Channel: channel, Op: &pb.Command_Withdraw{Withdraw: withdraw}}
-	return s.commitIfOwed(ctx, cmd, func(m *playlist.Machine) bool { return m.OwesWithdrawal(channel, wrong, earlierBroadcast) })
+	return s.commitIfOwed(ctx, cmd, func(m *playlist.Machine) bool {
+		return m.OwesWithdrawal(channel, wrong, earlierBroadcast) || m.OwesRightParts(channel, wrong, rightPartHashes)
+	})
 }
 
 // ConfirmWithdrawal returns once the group has forgotten a wrong output. It fails as Withdraw does.

@@ -59,6 +59,8 @@ type channel struct {
 
 	// wrongOutputs is oldest first, and is never changed in place.
 	wrongOutputs []WrongOutput
+	// rightParts are the shown parts of wrong wholes that a referee has made too.
+	rightParts []Withdrawal
 	// partsEnd follows the last position that has shown a part. It is 0 if none has.
 	partsEnd proof.Position
 

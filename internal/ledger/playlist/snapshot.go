@@ -140,7 +140,7 @@ func (ch *channel) proto() *pb.Channel {
 		SenderConnected: ch.senders.connected.Proto(), SenderSince: uint64(ch.senders.since), SenderEnds: ch.senders.ends,
 		SenderSwitch: ch.senders.newest.Proto(), TakenOver: uint64(ch.senders.takenOver), Connections: ch.connections,
 		Uploads: ch.uploadLog.proto(), Unseen: ch.unseen.proto(), StartedUnixMs: ch.startedUnixMs,
-		WrongOutputs: convert(ch.wrongOutputs, WrongOutput.saved), PartsEnd: uint64(ch.partsEnd),
+		WrongOutputs: convert(ch.wrongOutputs, WrongOutput.saved), PartsEnd: uint64(ch.partsEnd), RightParts: convert(ch.rightParts, Withdrawal.proto),
 	}
 }
 
@@ -155,7 +155,7 @@ func channelOf(m *pb.Channel) (*channel, error) {
 		bar: barOf(m.Bar), beganUnderBar: m.BeganUnderBar, pending: convert(m.Pending, slotOf), connections: m.Connections,
 		senders:   senders{connected: readingOf(m.SenderConnected), since: Time(m.SenderSince), ends: m.SenderEnds, newest: SwitchOf(m.SenderSwitch), takenOver: Time(m.TakenOver)},
 		uploadLog: uploadLogOf(m.Uploads), unseen: unseenUsageOf(m.Unseen), startedUnixMs: m.StartedUnixMs,
-		wrongOutputs: convert(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd),
+		wrongOutputs: convert(m.WrongOutputs, savedWrongOutputOf), partsEnd: proof.Position(m.PartsEnd), rightParts: convert(m.RightParts, withdrawalOf),
 	}
 	shown, err := DecodeChange(m.Shown)
 	if err != nil {

@@ -54,7 +54,7 @@ func resultIDsOf(parts []Part, rendition string) []ResultID {
 }
 
 // spoiledBy returns a wrong output, and what it spoils of its segment. A wrong part spoils the later ones, which were encoded on
-// top of it, and the whole that they make up. A wrong whole spoils all its parts, since a verdict does not say which differ.
+// top of it, and the whole that they make up. A wrong whole spoils all its parts, until its referee says which are right (rightparts.go).
 func spoiledBy(wrong ResultID, parts []Part, wholes []Rendition) []ResultID {
 	spoiled := []ResultID{wrong}
 	for _, whole := range wholes {

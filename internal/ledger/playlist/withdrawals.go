@@ -58,7 +58,7 @@ func (v *View) renditionsAt(position proof.Position) []Rendition {
 }
 
 func validWithdraw(m *pb.Withdraw) bool {
-	return len(m.ResultIds) <= MaxWithdrawn && !slices.ContainsFunc(m.ResultIds, func(id []byte) bool { return !ValidResultID(id) })
+	return len(m.ResultIds) <= MaxWithdrawn && ValidPartHashes(m.RightPartHashes) && !slices.ContainsFunc(m.ResultIds, func(id []byte) bool { return !ValidResultID(id) })
 }
 
 // A WrongOutput is one that a Withdraw has named. A recording may have it, so it is kept until a recorder confirms that none does.
@@ -113,13 +113,17 @@ func (ch *channel) withdraw(cmd *pb.Withdraw, version uint32, out *Outcome) Resu
 	if !mayBeShown && cmd.EarlierBroadcast == 0 {
 		return Result{Refusal: ErrTooLate}
 	}
+	spared := false
 	for _, id := range cmd.ResultIds {
 		wrong := WrongOutput{Withdrawal{position, ResultIDFromBytes(id)}, cmp.Or(cmd.EarlierBroadcast, ch.broadcast.Number)}
 		if !slices.Contains(ch.wrongOutputs, wrong) {
 			ch.wrongOutputs = withNewest(ch.wrongOutputs, wrong)
 		}
+		if version >= version7 && ch.spareRightParts(wrong.Withdrawal, cmd.RightPartHashes) {
+			spared = true
+		}
 	}
-	if mayBeShown && ch.withdrawSpoiled(position, position) {
+	if mayBeShown && (ch.withdrawSpoiled(position, position) || spared) {
 		ch.shown.revision++
 		out.Changed = append(out.Changed, ch.name)
 	}
@@ -139,7 +143,7 @@ func (ch *channel) withdrawSpoiled(first, last proof.Position) (changed bool) {
 			continue
 		}
 		for _, id := range spoiledBy(wrong.ResultID, s.partsAt(wrong.Position), s.renditionsAt(wrong.Position)) {
-			if w := (Withdrawal{wrong.Position, id}); !slices.Contains(s.withdrawals, w) {
+			if w := (Withdrawal{wrong.Position, id}); !slices.Contains(s.withdrawals, w) && !slices.Contains(ch.rightParts, w) {
 				s.withdrawals, changed = withNewest(s.withdrawals, w), true
 			}
 		}
