@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -84,7 +86,7 @@ func (s *service) awaitExhibits(ctx context.Context) {
 
 func (s *service) exhibits() archive.Exhibits {
 	all := s.docket.Exhibits()
-	for _, c := range s.machine.Held() {
+	for _, c := range slices.Concat(s.waitingConvictions(), s.machine.Held()) { // In this order, so one that is just being made is in either.
 		kept, _ := s.evidence.kept(c.Id)
 		for _, part := range kept {
 			all[fmt.Sprintf("%x.%s", c.Id, part)] = func() (*moneyv1.Exhibit, error) {
@@ -95,6 +97,16 @@ func (s *service) exhibits() archive.Exhibits {
 		}
 	}
 	return all
+}
+
+// waitingConvictions returns those that a restore carried over, whose workers the ledger lacks.
+func (s *service) waitingConvictions() (waiting []*pb.Conviction) {
+	for _, d := range s.machine.Waiting() {
+		if c := money.CommandOf(d).GetConvict(); c != nil {
+			waiting = append(waiting, c)
+		}
+	}
+	return waiting
 }
 
 func restoreExhibits(dir string, restored *moneyv1.Restored) error {
