@@ -27,7 +27,10 @@ func (f *Fleet) keepDocket(ctx context.Context) {
 		}
 	})
 	f.docket.Run(filing, func(view *docket.View) {
-		f.post(func() { f.scheduler.Suspect(view.Accused) })
+		f.post(func() {
+			f.scheduler.Suspect(view.Accused)
+			f.scheduler.CountRivals(view.Rivals)
+		})
 	})
 }
 

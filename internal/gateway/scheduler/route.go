@@ -335,7 +335,9 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 
 // handicap is what a worker's engine, record or price adds to its score. It is 0 if there is nothing against it.
 func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
-	switch {
+	switch excess := s.excessRivals(w); {
+	case excess > 0:
+		return 2 + float64(excess)
 	case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 		return 2 // Only a referee on its engine can convict it.
 	case w.onTrial() && (why != purposeCheck || s.hedging(j)):

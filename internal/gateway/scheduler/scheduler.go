@@ -114,6 +114,7 @@ type Scheduler struct {
 
 	planner
 	caps
+	rivals rivalCounts
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
@@ -207,6 +208,7 @@ func (s *Scheduler) sweep() {
 	s.recall()
 	s.payroll.coverDebts(s.recallable())
 	s.findUsualCapacity()
+	s.rivals.findTolerated(s.workers)
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()

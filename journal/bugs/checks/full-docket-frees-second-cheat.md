@@ -43,3 +43,6 @@ The only other way is to have no more differences than fit:
 | Give no work to a worker whose share is full | The honest checker's share is as full as the cheat's, so one cheat could put its checkers out of work |
 | Never pair the two again | With two operators nothing is then listed, though both do right. With many, a worker's share is less than one dispute for each rival, and the loss is back |
 | Have a third worker say which to keep | It is bought for each difference, and a colluder can outvote the honest party |
+
+All three were [built later](../../decisions/checks/no-referee.md), as rules that begin at a pair's first difference. Each kept a pair's disputes far below the bound. The first and last lost 87% or more of all segments to four damaged sources, and the second lost half or all of a small fleet's.
+What was kept instead passes both workers over while others have room. One cheat among 30 then had 8 disputes with its main rival in 90 s, where it had 301. So only in a full or tiny fleet can a pair still fill its share.

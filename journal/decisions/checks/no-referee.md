@@ -1,0 +1,39 @@
+# What a cheat gets while no referee is there
+
+## The problem
+
+The brief says that a cheat gets no work 10 s after it is caught. Only a referee can say which of two receipts is wrong, so without one a cheat went on getting jobs. This had been left with an argument, and called harmless, since all those jobs are checked.
+
+It was not harmless. A disputed rendition is not listed without a referee, so one cheat in 30 made 6% of segments incomplete. Each of its checkers was accused in turn, until most jobs ran twice.
+
+## The experiment
+
+[The patch](no-referee.patch), against `5f0e129a`, has the test and the rules that lost. It is the real scheduler on a simulated clock, with 30 workers and 180 channels for 90 s, on three seeds.
+A cell has the cheats' tasks from 10 s after their first failed check, and the share of segments that were incomplete. On a damaged source, each honest run gives one of two outputs, and only other channels are counted.
+
+| Rule | One cheat | It lies until it fails once | Three colluders | One cheat, 300 channels | Four damaged sources | Two workers, one lie | Three workers, one lie |
+|---|---|---|---|---|---|---|---|
+| As it was | 1,753; 5.9% | 554; 0.1% | 5,518; 18% | 3,080; 6.4% | 0% | 620; 2.8% | 617; 1.6% |
+| Neither party gets work | 0; 0.1% | 0; 0.1% | 0; **49%** | 0; 0.1% | **89%** | 0; **100%** | 0; **99%** |
+| A third operator votes, and the loser gets none | 0; 0.1% | 0; 0.1% | 0; 0.4% | 0; 0.1% | **87%** | 620; 2.8% | 0; 1.6% |
+| The two never check each other again | 1,751; 5.9% | 552; 0.1% | 5,514; 1.5% | 2,985; 6.2% | 0% | 309; **100%** | 465; **50%** |
+| The accused come last | 0; 0.1% | 0; 0.1% | 5,423; 18% | 3,120; 6.5% | 0% | 620; 2.8% | 622; 1.6% |
+| **Those with most rivals come last** | 0; 0.1% | 0; 0.1% | 0; 0.3% | 2,986; 6.2% | 0% | 620; 2.8% | 0; 1.6% |
+
+## The choice
+
+Only the second rule keeps the brief's promise in every column. With it, or with the vote, one broadcaster's damaged source takes the whole fleet off the air whenever referees are down.
+
+The last rule refuses no work to anybody, so it can cost no segment. Each open dispute names a rival. A cheat that goes on soon has many, and each of its checkers has one. The docket already brings them to every gateway.
+To treat all the accused alike fails once the cheats have had enough checkers that some accused worker must be used. It is then as often a cheat, which makes more accused.
+
+At most a third of a gateway's workers are passed over, and none of a tie that would exceed that. Otherwise a tenant could give all honest workers rivals, and its own would get both copies of every job.
+
+## What failed
+
+In the fleet with 300 channels, the checks of the accused use up all spare room, and the cheat gets as much work as ever. I guessed that it only filled brief shortages. But overbooking others first left it 3,034 tasks, and making a segment wait 250 ms for another left it 3,010. Neither was kept.
+
+## What stays
+
+A cheat still gets work if no other worker has room, if the gateway has under three workers, or if a third of them have as many rivals as it has.
+`TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere` has three workers that are all needed, and keeps its mark.
