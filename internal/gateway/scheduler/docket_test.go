@@ -70,3 +70,14 @@ func (w *world) listedAfterFailingElsewhere(t *testing.T) (wrong int) {
 func TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother(t *testing.T) {
 	require.Zero(t, partsWorld(t, 2).listedAfterFailingElsewhere(t), "the second gateway lists them")
 }
+
+func TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway(t *testing.T) {
+	w, log := partsWorld(t, 2), new(partLog)
+	w.everyWorker(func(colluder *fakeWorker) {
+		colluder.answer = func(task *fakeTask) { task.spoilPart, task.wrong = wrongPart(1), true }
+	})
+	o := w.stream(0, log.follow, resent)
+	w.until(t, func() bool { return o.done })
+	requireComplete(t, o)
+	log.requireRight(t, 6)
+}

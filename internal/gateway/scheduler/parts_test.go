@@ -123,7 +123,11 @@ func partsWorld(t *testing.T, workers int) *world {
 
 func (w *world) streamParts(checked bool) (*outcome, *partLog) {
 	log := new(partLog)
-	return w.stream(0, log.follow, func(o *outcome) { o.Resent = checked }), log
+	return w.stream(0, log.follow, func(o *outcome) {
+		if checked {
+			o.CheckPercent = 100
+		}
+	}), log
 }
 
 func wrongPart(index uint8) func(*Output) {

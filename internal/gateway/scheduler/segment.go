@@ -117,7 +117,7 @@ type Segment struct {
 	outputAt time.Time
 	// No worker has had room for its first attempt from waitingSince to noRoomAt.
 	waitingSince, noRoomAt time.Time
-	// mayHaveFailed says that its whole outputs may have failed a check at another gateway. A referee with room to spare then makes them too.
+	// mayHaveFailed says that its outputs may have failed a check at another gateway. A referee with room to spare then makes them too.
 	mayHaveFailed bool
 	// priced is how many jobs its first attempt left it. They share the price of the decoding.
 	priced int
@@ -141,7 +141,7 @@ func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.
 	if seg.Newcomer {
 		seg.began = seg.began.Add(lateAfter)
 	}
-	seg.mayHaveFailed = seg.Resent && trailer != nil
+	seg.mayHaveFailed = seg.Resent && (trailer != nil || seg.InParts)
 	seg.checksAll = seg.Resent || s.now.Before(c.checkUntil)
 	jobs, bills := make([]job, len(seg.Ladder)), make([]bill, len(seg.Ladder))
 	for i, profile := range seg.Ladder {

@@ -16,10 +16,11 @@ With whole segments there were 180 channels, and the referee was down during the
 An earlier guess was that the second rule would make gaps on most of a gateway's channels at any death. That was wrong for whole segments, where few have their end at two gateways.
 But it loses video at each takeover with no referee, or in parts, with no cheat at all. P13 and the publisher's failover promise that a gateway's death loses none.
 
-**Fix.** The third rule, for a segment that is resent whole, or whose end went to two gateways. A segment that goes on in parts keeps the first: a referee's run there takes the place of the late checks by which a gateway decides on look backs and on whole segments.
+**Fix.** The third rule, for a segment that is resent, or whose end went to two gateways.
+At first a segment that goes on in parts kept the first rule, for fear that a referee's run would hide the late checks by which a gateway decides on look backs. But every job of such a segment is checked, so it has no sample to hide, and the run above shows no cost. It has the third rule too.
 
-**Still open.** With no referee that has room, or in parts, two colluders can still list those bytes. They are [withdrawn](plain-channels-keep-refuted-video.md) once the first gateway's dispute is heard.
+**Still open.** With no referee that has room, two colluders can still list those bytes. They are [withdrawn](plain-channels-keep-refuted-video.md) once the first gateway's dispute is heard.
 
-**Tests.** `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother` has lost its mark. The one that adds `ThatHasNoReferee` has it.
+**Tests.** `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnother` has lost its mark. The one that adds `ThatHasNoReferee` has it. `TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway` is for parts.
 
 **Cost.** Up to half of a referee, for a second after a takeover.
