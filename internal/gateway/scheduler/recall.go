@@ -41,11 +41,19 @@ func (t *task) held() *Recalled {
 func (s *Scheduler) leaveUnanswered(t *task) {
 	ignored := t.recalled != nil && s.now.After(t.answerBy)
 	if t.recalled = cmp.Or(t.recalled, t.held()); ignored || t.recalled == nil {
+		t.loseCopy()
 		s.payroll.void(t, v1.Tally_CAUSE_UNANSWERED)
 		return
 	}
 	s.unanswered = append(s.unanswered, t)
 	t.job.stranded++
+}
+
+// loseCopy is for a task whose answer will never come. It may have signed an output that differs, so no other is listed on one worker's word.
+func (t *task) loseCopy() {
+	if t.hasAll() && !t.seg.mayBePublic() {
+		t.job.requireCheck()
+	}
 }
 
 // recallable returns the tasks of ended links that may yet be answered: the unanswered, and then those that a new link has been asked for.

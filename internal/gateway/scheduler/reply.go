@@ -136,6 +136,9 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	switch {
 	case t.state == cancelled:
 		s.payroll.void(t, v1.Tally_CAUSE_CANCELLED)
+		if t.recalled != nil {
+			t.loseCopy() // Its worker may have restarted.
+		}
 		if j.unheard {
 			s.enqueue(j.seg)
 		}

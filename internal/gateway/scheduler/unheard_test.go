@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/deadlines"
 )
 
 // confirmedByColluders has a segment made by two liars, with no referee, while its first worker's result is on a line that carries nothing.
@@ -95,4 +97,33 @@ func TestOutputThatTwoOperatorsMadeIsListedThoughItsRefereeFallsSilentAtTheEnd(t
 	}
 	requireComplete(t, o)
 	require.Less(t, o.age(w.clock), 2*time.Second)
+}
+
+func TestNoOutputIsListedAloneThoughTheWorkerThatOwedACopyHasForgottenIt(t *testing.T) {
+	w := alone(t)
+	w.Disconnect(w.fleet[1].Worker)
+	o, honest, _ := w.silenced()
+	w.join(Member{Operator: "cheat"}, false).answer = lie
+	w.run(50 * time.Millisecond)
+	honest.frozen, honest.unread = false, false
+	honest.heldByOthers = honest.capacity
+	honest.reconnect("")
+	w.run(time.Second)
+	honest.heldByOthers = 0
+	w.run(deadlines.Gap)
+	_, wrong := count([]*outcome{o})
+	require.Zero(t, wrong)
+}
+
+func TestNoOutputIsListedAloneThoughARefereesCopyIsLostWithItsLink(t *testing.T) {
+	w := alone(t)
+	cheat, referee := w.fleet[0], w.fleet[1]
+	cheat.answer = lie
+	o := w.whole(0)
+	require.True(t, w.start(referee.Worker, o.jobs, purposeReferee), "as when a hedge's coin calls for one")
+	w.join(Member{Operator: "honest"}, false)
+	w.Disconnect(referee.Worker)
+	w.run(deadlines.Gap)
+	_, wrong := count([]*outcome{o})
+	require.Zero(t, wrong)
 }

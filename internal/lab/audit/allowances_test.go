@@ -83,7 +83,13 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.hedge()
 			w.first.Received = 5 * sec
 			f := w.fault("kill", "gateway-1", 4*sec, 5*sec)
-			return func() { f.Began = 415 * ms }
+			return func() { f.Began = 415 * ms; w.collude() }
+		}},
+		{"a result that was lost with its link does not explain a listing on one worker's word", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			w.hedge()
+			w.sever(other, 460*ms)
+			return w.collude
 		}},
 		{"a cancel long after a result does not undo it", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()

@@ -187,12 +187,13 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.drop(reply)
 			return func() { w.fault("pause", "honest", sec, 13*sec) }
 		}},
-		{"a convict gets work, unless a cut held the frame back", []rule{banHolds}, func(w *world) mend {
+		{"a convict gets work, though a cut held the frame back", []rule{banHolds}, func(w *world) mend {
 			w.falsify()
 			add(w, &record.Ban{Worker: honest, After: sec, By: 2 * sec})
-			w.feed(t, 9*sec, 13*sec).Worker = honest
-			w.run.Cuts = []record.Cut{{Nodes: []string{"honest", "gateway-1"}, Began: sec, Ended: 13 * sec}}
-			return func() { w.run.Cuts[0].Nodes = []string{"honest"} }
+			task := w.feed(t, 9*sec, 13*sec)
+			task.Worker = honest
+			w.run.Cuts = []record.Cut{{Nodes: []string{"honest"}, Began: sec, Ended: 13 * sec}}
+			return func() { task.At = 12 * sec }
 		}},
 		{"a worker is convicted before it cheats", []rule{honestFree}, func(w *world) mend {
 			w.falsify()

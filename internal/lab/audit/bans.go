@@ -7,11 +7,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
-const (
-	banWithin = 10 * time.Second
-	// longestTransit is how long a cut or a narrow link may hold a task. After that the gateway must have aborted the link.
-	longestTransit = 5 * time.Second
-)
+const banWithin = 10 * time.Second
 
 // caught is when a referee first found a worker wrong, or Never.
 func (a *audit) caught(worker uint32) record.Time {
@@ -29,7 +25,11 @@ func (c *channel) checkBan(s *slot, r *attempt) {
 		banned = ban.By
 	}
 	since := min(caught, banned)
-	if since == record.Never || !c.breaks(banHolds, c.before(since+banWithin, r.At)) || c.excuse(c.whyDelayed(s, r, since+banWithin)) {
+	if since == record.Never || !c.breaks(banHolds, c.before(since+banWithin, r.At)) {
+		return
+	}
+	if c.readOnWaking(s, r, since+banWithin) {
+		c.excuse(taskWorkerPaused)
 		return
 	}
 	worker, gateway := c.ends(r)
@@ -38,29 +38,22 @@ func (c *channel) checkBan(s *slot, r *attempt) {
 		direct := c.reaches(referee, gateway, from-recovery, to) && !c.faulted(gateway, to, r.At, deaths...)
 		return direct || c.canFile(referee, from, to) && !c.ledgerShaky(from, to)
 	}))
-	if !c.before(told+banWithin, r.At) || c.whyDelayed(s, r, told+banWithin) != none {
+	if !c.before(told+banWithin, r.At) || c.readOnWaking(s, r, told+banWithin) {
 		c.excuse(taskRefereeAway)
 		return
 	}
 	c.report(banHolds, "%s was caught by %s, and got %s from %s at %s", worker, at(since), c.job(r.Position, r.Rendition), gateway, at(r.At))
 }
 
-// whyDelayed says what may have held a task that left its gateway by a deadline, until its worker read it.
-func (c *channel) whyDelayed(s *slot, r *attempt, deadline record.Time) allowance {
+// readOnWaking reports whether a task may have left its gateway by a deadline, and have waited for a paused worker.
+func (c *channel) readOnWaking(s *slot, r *attempt, deadline record.Time) bool {
 	if len(s.segments) == 0 || c.before(deadline, s.firstBegan()) {
-		return none
+		return false
 	}
-	worker, gateway := c.ends(r)
 	left := min(deadline, s.lastDue()+gapAfter)
-	switch {
-	case slices.ContainsFunc(c.spans(worker, "pause"), func(p span) bool {
+	return slices.ContainsFunc(c.spans(c.run.Workers[r.Worker].Name, "pause"), func(p span) bool {
 		return !c.before(left+transit, p.began) && !c.before(p.ended+2*transit, r.At)
-	}):
-		return taskWorkerPaused
-	case c.during(c.stalls(worker, gateway), s.firstBegan(), left+transit) && !c.before(left+longestTransit, r.At):
-		return taskInTransit
-	}
-	return none
+	})
 }
 
 // toldBy is the first time when a referee that had found a worker wrong was alive and had a path for its verdict, or Never.

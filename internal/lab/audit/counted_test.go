@@ -33,13 +33,12 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.read(1, 6400*ms, 6401*ms)
 		},
 		unsampled:        func(w *world) { w.falsify() },
-		checkLate:        func(w *world) { w.falsify(); w.hedge(); w.sever(other, 460*ms) },
+		checkLate:        func(w *world) { w.falsify(); w.collude(); w.hedge(); w.sever(other, 460*ms) },
 		checkElsewhere:   func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
 		checkMayBeRerun:  func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
 		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
 		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },
 		taskRefereeAway:  func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec); w.feed(t, 18*sec, 18*sec) },
-		taskInTransit:    func(w *world) { banned(w, sec); w.feed(t, 9*sec, 12*sec); w.cut(9*sec, 12*sec, "other", "gateway-1") },
 		taskWorkerPaused: func(w *world) { banned(w, sec); w.feed(t, 9*sec, 19*sec); w.fault("pause", "other", 9*sec, 19*sec) },
 		resultLost:       func(w *world) { w.hedge(); w.voidLast(); w.sever(other, 460*ms) },
 		resultLate: func(w *world) {

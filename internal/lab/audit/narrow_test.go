@@ -182,7 +182,7 @@ func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
 			ban(w, sec)
 			task := w.feed(t, 900*ms, 27*sec)
 			w.cut(900*ms, 26*sec, "gateway-1")
-			return func() { task.At = 11500 * ms }
+			return func() { task.At = 10800 * ms }
 		}},
 		{"a task is read long after its worker woke", []rule{banHolds}, func(w *world) mend {
 			ban(w, sec)

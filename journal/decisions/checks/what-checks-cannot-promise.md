@@ -1,6 +1,6 @@
 # Where checks fall short of the brief, and why that stays
 
-Each of the first five has a marked test, which asserts the right behaviour.
+Each of the first four has a marked test, which asserts the right behaviour.
 
 ## Shown parts can fail a later check
 
@@ -10,7 +10,7 @@ Each of the first five has a marked test, which asserts the right behaviour.
 
 Two receipts that differ do not say who lied. For every run in which one worker cheats, there is another with the same messages in which its rival does. Only a third run on a trusted machine tells them apart, and a gateway decodes no video.
 So with no referee, a rule that stops the cheat stops its rival too. A sender can then stop any two honest workers with a damaged source, and a cheat each of its checkers, for as long as the referee is away. A cap on that lets the next cheat go on.
-Meanwhile every job of both is checked. So "caught" means a referee's finding.
+[Such rules were built](no-referee.md), and did that. So both get only work for which others have no room, and all of it is checked. So "caught" means a referee's finding.
 
 An outside check counted 17 bans as late from the check, and none from the finding. I did not have its records, so I could not confirm that a referee was away in each.
 
@@ -18,22 +18,14 @@ An outside check counted 17 bans as late from the check, and none from the findi
 
 ## Bytes that failed at a cut-off gateway can be listed at another
 
-It now takes a second gateway that has no referee with room, or a segment in parts. [The rule that closes those was built, and made gaps](../../bugs/checks/failed-bytes-of-a-cut-off-gateway.md).
+It now takes a second gateway that has no referee with room. [The rule that closes that was built, and made gaps](../../bugs/checks/failed-bytes-of-a-cut-off-gateway.md).
 
 `TestBytesThatFailedAtAGatewayWhichReachesNobodyAreNotListedAtAnotherThatHasNoReferee`
-
-## A verdict on a whole withdraws its right first parts
-
-A referee has only the hash of the worker's output, so its verdict cannot say where that differs. Every gateway acts on the verdict at once, with or without the ledger. To spare any part, it would have to serve wrong ones until the one gateway that has both outputs said which, and that one may be dead.
-A verdict could name the hashes of the right parts. That takes a new protocol for the worker's link, and new state in the playlist groups, and was not built.
-It would save at most five parts of a convict's, in a segment whose whole is withdrawn anyway. Such a verdict follows a look back, a segment or more after the listing, when players of parts have passed them.
-
-`TestAVerdictOnAWholeLeavesItsRightParts`
 
 ## Of two workers that fill the docket and swap roles, one goes free
 
 It was proposed to keep one dispute against each of a pair. The docket does that already: each difference accuses both. But the second worker was right in all those that are kept.
-Its one offence looks like the others until a referee runs it, so a bounded docket can drop it, [whatever the rule](../../bugs/checks/full-docket-frees-second-cheat.md). Nothing wrong is listed.
+Its one offence looks like the others until a referee runs it, so a bounded docket can drop it, [whatever the rule](../../bugs/checks/full-docket-frees-second-cheat.md). Nothing wrong is listed, and it now takes a fleet that cannot do without the two.
 
 `TestTwoWorkersThatFillTheDocketAndSwapPartsAreBothHeard`
 
@@ -58,7 +50,11 @@ These are arguments, with no new runs.
 | A paused worker reads a task late, and a paused gateway's kernel sends one late | The task left in time. A process that is stopped cannot act |
 | A new key with a new bond gets work again | Nobody vouches for workers, so a new key cannot be told from a stranger's. It costs the bond, and its first 20 jobs are checked. To ban the operator would convict its honest workers |
 
-| The audit excuses | Why it stays |
+## What the audit excused
+
+| | Now |
 |---|---|
-| A task that is read up to 5 s after a ban's 10, on a link that was cut or full | The record has only when the worker read it. A gateway ends such a link, so the allowance should never be needed: `e2e/promises` and `cheats` hold all of P7's at 0 |
-| A wrong output whose differing result may have been lost, or came late after two had agreed | A result that did not reach the gateway is no failed check, and the record cannot show whether it did. The scheduler's [simulation](simulated-cheats.md) knows, and excuses nothing |
+| A task that is read up to 5 s after a ban's 10, on a link that was cut or full | Deleted. A gateway [ends such a link in time](../../bugs/checks/longest-way-of-a-ban.md) |
+| One worker's wrong output, whose differing result may have been lost | [Fixed](../../bugs/checks/lost-copy-leaves-one-workers-word.md), and deleted for an honest run that was under way at the same gateway |
+| The same, if two workers had agreed | It stays. It takes a gateway with no referee that has room, and the only other course is [to list nothing](../../bugs/checks/listing-commits-after-finding.md), so that one frozen worker and one dead referee make gaps |
+| The same, if the other run was at another gateway, was a cheat's, or began after the listed output was made | It stays. The record cannot show whether that result reached a gateway in time. The scheduler's [simulation](simulated-cheats.md) knows, and excuses nothing |
