@@ -17,6 +17,9 @@ The squeeze starved the lab too, which so called the run unsound. Its audit had 
 That was in two runs of patches that were not kept. One run of `many-gateways-squeezed` had 20 gateways, 300 channels, and 50 busy loops on the ledger's core for 20 s, which made 2,168 gaps.
 Eight cheats began with the squeeze. All were caught, the slowest ban took 0.9 s, and none of 2,451 checks of P7 failed or was excused.
 
+It came back once, with its record, in `busy-ledger`. A referee found the cheat wrong at 10.9 s, just after the squeeze began. The ledger drew no round from 9.9 to 25.0 s, and had the ban by 25.5. The cheat's last task was at 10.1 s, so P7 held: gateways had the verdict from the referee.
+The audit also asks for the ban on the ledger in 10 s, unless that was out, and a record does not show a squeeze as a fault. That rule was left as strict as it is.
+
 ## A worker that copies one rendition into all jobs was not convicted
 
 The guess was that its copies overran their bounds. But the builtin engine does not scale pictures, so a copy is well-formed, and is caught only by the sample, like any other wrong output.

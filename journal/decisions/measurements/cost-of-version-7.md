@@ -24,6 +24,6 @@ No segment was incomplete, no player stalled, and every audit was clean. Each bu
 | p99.9, ms | 737; 716; 694 | 1,150; 673; 1,140 |
 | p99.9 without the `endless` cheats, once | 661 | 682 |
 
-No honest worker was convicted. **Each run with the fixes listed more wrong outputs than any without,** and `endless` cheats may now cost 400 ms at the tail. Neither is traced.
+No honest worker was convicted. Each run with the fixes listed more wrong outputs than any without, and two had a worse tail. [Both were chance](cheats-before-and-after.md).
 
 The full scenario and real video have not been timed. Each bug's own file says what its fix costs in calls, formats and availability.
