@@ -4664,7 +4664,9 @@ type GetNodeResponse struct {
 	CopyingDisputes bool                     `protobuf:"varint,8,opt,name=copying_disputes,json=copyingDisputes,proto3" json:"copying_disputes,omitempty"`
 	Archive         *GetNodeResponse_Archive `protobuf:"bytes,20,opt,name=archive,proto3" json:"archive,omitempty"`
 	// It has started, and has yet to hear from its peers what its disk may have lost.
-	Recovering    bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,70,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// Its folder was made from a backup that its machine had loaded before.
+	LoadedAgain   bool `protobuf:"varint,71,opt,name=loaded_again,json=loadedAgain,proto3" json:"loaded_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4765,6 +4767,13 @@ func (x *GetNodeResponse) GetArchive() *GetNodeResponse_Archive {
 func (x *GetNodeResponse) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *GetNodeResponse) GetLoadedAgain() bool {
+	if x != nil {
+		return x.LoadedAgain
 	}
 	return false
 }
@@ -6633,7 +6642,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x12ListRevokedRequest\"C\n" +
 	"\x13ListRevokedResponse\x12,\n" +
 	"\arevoked\x18\x01 \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\x10\n" +
-	"\x0eGetNodeRequest\"\x99\x05\n" +
+	"\x0eGetNodeRequest\"\xbc\x05\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
@@ -6646,7 +6655,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aarchive\x18\x14 \x01(\v2#.tombola.v1.GetNodeResponse.ArchiveR\aarchive\x12\x1e\n" +
 	"\n" +
 	"recovering\x18F \x01(\bR\n" +
-	"recovering\x1a\x8b\x01\n" +
+	"recovering\x12!\n" +
+	"\floaded_again\x18G \x01(\bR\vloadedAgain\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +

@@ -37,8 +37,10 @@ type Batch struct {
 	// The channels that have begun a broadcast. Archives of version 6 may lack them.
 	Started []string `protobuf:"bytes,7,rep,name=started,proto3" json:"started,omitempty"`
 	// Notices of gaps and recordings that have begun to wait for the webhook, and those that wait no more. Each is a playlist group's Notice.
-	Waiting       [][]byte `protobuf:"bytes,8,rep,name=waiting,proto3" json:"waiting,omitempty"`
-	Settled       [][]byte `protobuf:"bytes,9,rep,name=settled,proto3" json:"settled,omitempty"`
+	Waiting [][]byte `protobuf:"bytes,8,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Settled [][]byte `protobuf:"bytes,9,rep,name=settled,proto3" json:"settled,omitempty"`
+	// Archives of version 6 may lack them.
+	Sessions      []*Batch_Session `protobuf:"bytes,10,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *Batch) GetWaiting() [][]byte {
 func (x *Batch) GetSettled() [][]byte {
 	if x != nil {
 		return x.Settled
+	}
+	return nil
+}
+
+func (x *Batch) GetSessions() []*Batch_Session {
+	if x != nil {
+		return x.Sessions
 	}
 	return nil
 }
@@ -609,6 +618,67 @@ func (x *Batch_Usage) GetPrice() uint64 {
 	return 0
 }
 
+// A Session is one that a connection has shown. A recording of that connection shows the same.
+type Batch_Session struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Channel       string                 `protobuf:"bytes,1,opt,name=channel,proto3" json:"channel,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Connection    uint64                 `protobuf:"fixed64,3,opt,name=connection,proto3" json:"connection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Batch_Session) Reset() {
+	*x = Batch_Session{}
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Batch_Session) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Batch_Session) ProtoMessage() {}
+
+func (x *Batch_Session) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Batch_Session.ProtoReflect.Descriptor instead.
+func (*Batch_Session) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_archive_proto_rawDescGZIP(), []int{0, 3}
+}
+
+func (x *Batch_Session) GetChannel() string {
+	if x != nil {
+		return x.Channel
+	}
+	return ""
+}
+
+func (x *Batch_Session) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Batch_Session) GetConnection() uint64 {
+	if x != nil {
+		return x.Connection
+	}
+	return 0
+}
+
 type BackupPart_Head struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Moment         *Moment                `protobuf:"bytes,1,opt,name=moment,proto3" json:"moment,omitempty"`
@@ -620,7 +690,7 @@ type BackupPart_Head struct {
 
 func (x *BackupPart_Head) Reset() {
 	*x = BackupPart_Head{}
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +702,7 @@ func (x *BackupPart_Head) String() string {
 func (*BackupPart_Head) ProtoMessage() {}
 
 func (x *BackupPart_Head) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_archive_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +743,7 @@ var File_tombola_money_v1_archive_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xe9\x05\n" +
+	"\x1etombola/money/v1/archive.proto\x12\x10tombola.money.v1\x1a\x1etombola/money/v1/history.proto\x1a\x17tombola/v1/docket.proto\"\xfb\x06\n" +
 	"\x05Batch\x120\n" +
 	"\afollows\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\afollows\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.tombola.money.v1.Batch.EntryR\aentries\x12*\n" +
@@ -683,7 +753,9 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
 	"\astarted\x18\a \x03(\tR\astarted\x12\x18\n" +
 	"\awaiting\x18\b \x03(\fR\awaiting\x12\x18\n" +
-	"\asettled\x18\t \x03(\fR\asettled\x1ay\n" +
+	"\asettled\x18\t \x03(\fR\asettled\x12;\n" +
+	"\bsessions\x18\n" +
+	" \x03(\v2\x1f.tombola.money.v1.Batch.SessionR\bsessions\x1ay\n" +
 	"\x05Entry\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1e\n" +
 	"\n" +
@@ -700,7 +772,13 @@ const file_tombola_money_v1_archive_proto_rawDesc = "" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x12\n" +
 	"\x04hour\x18\x02 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x03 \x01(\x04R\x02ms\x12\x14\n" +
-	"\x05price\x18\x04 \x01(\x04R\x05price\"a\n" +
+	"\x05price\x18\x04 \x01(\x04R\x05price\x1aS\n" +
+	"\aSession\x12\x18\n" +
+	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1e\n" +
+	"\n" +
+	"connection\x18\x03 \x01(\x06R\n" +
+	"connection\"a\n" +
 	"\x06Moment\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x03R\x04life\x12\x17\n" +
@@ -737,7 +815,7 @@ func file_tombola_money_v1_archive_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_archive_proto_rawDescData
 }
 
-var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tombola_money_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch)(nil),           // 0: tombola.money.v1.Batch
 	(*Moment)(nil),          // 1: tombola.money.v1.Moment
@@ -747,32 +825,34 @@ var file_tombola_money_v1_archive_proto_goTypes = []any{
 	(*Batch_Entry)(nil),     // 5: tombola.money.v1.Batch.Entry
 	(*Batch_Delivered)(nil), // 6: tombola.money.v1.Batch.Delivered
 	(*Batch_Usage)(nil),     // 7: tombola.money.v1.Batch.Usage
-	(*BackupPart_Head)(nil), // 8: tombola.money.v1.BackupPart.Head
-	(*Mark)(nil),            // 9: tombola.money.v1.Mark
-	(*v1.Dispute)(nil),      // 10: tombola.v1.Dispute
-	(*v1.Evidence)(nil),     // 11: tombola.v1.Evidence
-	(*Decision)(nil),        // 12: tombola.money.v1.Decision
-	(*History)(nil),         // 13: tombola.money.v1.History
+	(*Batch_Session)(nil),   // 8: tombola.money.v1.Batch.Session
+	(*BackupPart_Head)(nil), // 9: tombola.money.v1.BackupPart.Head
+	(*Mark)(nil),            // 10: tombola.money.v1.Mark
+	(*v1.Dispute)(nil),      // 11: tombola.v1.Dispute
+	(*v1.Evidence)(nil),     // 12: tombola.v1.Evidence
+	(*Decision)(nil),        // 13: tombola.money.v1.Decision
+	(*History)(nil),         // 14: tombola.money.v1.History
 }
 var file_tombola_money_v1_archive_proto_depIdxs = []int32{
-	9,  // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
+	10, // 0: tombola.money.v1.Batch.follows:type_name -> tombola.money.v1.Mark
 	5,  // 1: tombola.money.v1.Batch.entries:type_name -> tombola.money.v1.Batch.Entry
 	1,  // 2: tombola.money.v1.Batch.end:type_name -> tombola.money.v1.Moment
 	6,  // 3: tombola.money.v1.Batch.delivered:type_name -> tombola.money.v1.Batch.Delivered
 	7,  // 4: tombola.money.v1.Batch.usage:type_name -> tombola.money.v1.Batch.Usage
-	9,  // 5: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
-	8,  // 6: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
-	10, // 7: tombola.money.v1.Exhibit.dispute:type_name -> tombola.v1.Dispute
-	11, // 8: tombola.money.v1.Exhibit.evidence:type_name -> tombola.v1.Evidence
-	3,  // 9: tombola.money.v1.Restored.exhibits:type_name -> tombola.money.v1.Exhibit
-	12, // 10: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
-	1,  // 11: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
-	13, // 12: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 5: tombola.money.v1.Batch.sessions:type_name -> tombola.money.v1.Batch.Session
+	10, // 6: tombola.money.v1.Moment.mark:type_name -> tombola.money.v1.Mark
+	9,  // 7: tombola.money.v1.BackupPart.head:type_name -> tombola.money.v1.BackupPart.Head
+	11, // 8: tombola.money.v1.Exhibit.dispute:type_name -> tombola.v1.Dispute
+	12, // 9: tombola.money.v1.Exhibit.evidence:type_name -> tombola.v1.Evidence
+	3,  // 10: tombola.money.v1.Restored.exhibits:type_name -> tombola.money.v1.Exhibit
+	13, // 11: tombola.money.v1.Batch.Entry.decision:type_name -> tombola.money.v1.Decision
+	1,  // 12: tombola.money.v1.BackupPart.Head.moment:type_name -> tombola.money.v1.Moment
+	14, // 13: tombola.money.v1.BackupPart.Head.history:type_name -> tombola.money.v1.History
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_archive_proto_init() }
@@ -787,7 +867,7 @@ func file_tombola_money_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_archive_proto_rawDesc), len(file_tombola_money_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,7 @@
 package moneyv1
 
 import (
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -230,7 +231,9 @@ type Decision struct {
 	// If it concerns a channel: the ids of those that have had its name, oldest first, and last its own. Archives of version 6 may lack them.
 	Creations []uint64 `protobuf:"fixed64,4,rep,packed,name=creations,proto3" json:"creations,omitempty"`
 	// Likewise: the owner's key, or the hash of the stream key, that it replaced.
-	ReplacedKey   []byte `protobuf:"bytes,5,opt,name=replaced_key,json=replacedKey,proto3" json:"replaced_key,omitempty"`
+	ReplacedKey []byte `protobuf:"bytes,5,opt,name=replaced_key,json=replacedKey,proto3" json:"replaced_key,omitempty"`
+	// Likewise, for a conviction: the worker's key, operator, rate, bond and salt. Its join may be in no file.
+	Convict       *v1.Worker `protobuf:"bytes,6,opt,name=convict,proto3" json:"convict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,13 @@ func (x *Decision) GetCreations() []uint64 {
 func (x *Decision) GetReplacedKey() []byte {
 	if x != nil {
 		return x.ReplacedKey
+	}
+	return nil
+}
+
+func (x *Decision) GetConvict() *v1.Worker {
+	if x != nil {
+		return x.Convict
 	}
 	return nil
 }
@@ -440,7 +450,7 @@ var File_tombola_money_v1_history_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\"j\n" +
+	"\x1etombola/money/v1/history.proto\x12\x10tombola.money.v1\x1a\x18tombola/v1/records.proto\"j\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1e\n" +
 	"\n" +
@@ -457,13 +467,14 @@ const file_tombola_money_v1_history_proto_rawDesc = "" +
 	"\aHistory\x12*\n" +
 	"\x04mark\x18\x01 \x01(\v2\x16.tombola.money.v1.MarkR\x04mark\x120\n" +
 	"\aapplied\x18\x02 \x03(\v2\x16.tombola.money.v1.SpanR\aapplied\x121\n" +
-	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"\x91\x01\n" +
+	"\bleft_out\x18\x03 \x03(\v2\x16.tombola.money.v1.SpanR\aleftOut\"\xbf\x01\n" +
 	"\bDecision\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\fR\x05nonce\x12\x1c\n" +
 	"\tcreations\x18\x04 \x03(\x06R\tcreations\x12!\n" +
-	"\freplaced_key\x18\x05 \x01(\fR\vreplacedKey\"x\n" +
+	"\freplaced_key\x18\x05 \x01(\fR\vreplacedKey\x12,\n" +
+	"\aconvict\x18\x06 \x01(\v2\x12.tombola.v1.WorkerR\aconvict\"x\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05whole\x18\x01 \x01(\bR\x05whole\x12\x1f\n" +
 	"\vnewest_life\x18\x02 \x01(\x03R\n" +
@@ -490,24 +501,26 @@ func file_tombola_money_v1_history_proto_rawDescGZIP() []byte {
 
 var file_tombola_money_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tombola_money_v1_history_proto_goTypes = []any{
-	(*Mark)(nil),     // 0: tombola.money.v1.Mark
-	(*Span)(nil),     // 1: tombola.money.v1.Span
-	(*History)(nil),  // 2: tombola.money.v1.History
-	(*Decision)(nil), // 3: tombola.money.v1.Decision
-	(*Replay)(nil),   // 4: tombola.money.v1.Replay
-	(*Recovery)(nil), // 5: tombola.money.v1.Recovery
+	(*Mark)(nil),      // 0: tombola.money.v1.Mark
+	(*Span)(nil),      // 1: tombola.money.v1.Span
+	(*History)(nil),   // 2: tombola.money.v1.History
+	(*Decision)(nil),  // 3: tombola.money.v1.Decision
+	(*Replay)(nil),    // 4: tombola.money.v1.Replay
+	(*Recovery)(nil),  // 5: tombola.money.v1.Recovery
+	(*v1.Worker)(nil), // 6: tombola.v1.Worker
 }
 var file_tombola_money_v1_history_proto_depIdxs = []int32{
 	0, // 0: tombola.money.v1.History.mark:type_name -> tombola.money.v1.Mark
 	1, // 1: tombola.money.v1.History.applied:type_name -> tombola.money.v1.Span
 	1, // 2: tombola.money.v1.History.left_out:type_name -> tombola.money.v1.Span
-	1, // 3: tombola.money.v1.Replay.left_out:type_name -> tombola.money.v1.Span
-	3, // 4: tombola.money.v1.Recovery.waiting:type_name -> tombola.money.v1.Decision
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: tombola.money.v1.Decision.convict:type_name -> tombola.v1.Worker
+	1, // 4: tombola.money.v1.Replay.left_out:type_name -> tombola.money.v1.Span
+	3, // 5: tombola.money.v1.Recovery.waiting:type_name -> tombola.money.v1.Decision
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_history_proto_init() }
