@@ -2,17 +2,33 @@ package ingest_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // under uploads a piece under a stream key and a name, and returns the status.
 func (u *uploads) under(streamKey, name string, number, content int) int {
 	return u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", streamKey, name, number), bytes.NewReader(piece(content, 2000))).Code
+}
+
+type memberInOutage struct {
+	member
+	down *atomic.Bool
+}
+
+func (m memberInOutage) ClaimUploads(ctx context.Context, channel string, claim playlist.UploadClaim) (*playlist.Uploads, error) {
+	if m.down.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return m.member.ClaimUploads(ctx, channel, claim)
 }
 
 // An uploader reads no answers, so an order must hold for as long as it goes on. Each story begins when pieces 0 to 2 are listed, and returns what is listed after them.
@@ -33,6 +49,17 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			u.refused(15, http.StatusConflict)
 			time.Sleep(10 * time.Minute)
 			u.refused(315, http.StatusConflict)
+			return nil
+		},
+		"though a file waits out an outage": func(u, _ *uploads) []int {
+			u.group.order()
+			var down atomic.Bool
+			held := u.beside(memberInOutage{member{u.group, 1}, &down})
+			held.refused(3, http.StatusConflict)
+			down.Store(true)
+			time.AfterFunc(16*time.Second, func() { down.Store(false) })
+			time.Sleep(12 * time.Second)
+			held.refused(4, http.StatusConflict)
 			return nil
 		},
 		"though its gateway restarts": func(u, _ *uploads) []int {

@@ -298,6 +298,7 @@ func (c *channel) stuckSince(f *file) time.Time {
 func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Context().Err() == nil }
 
 func (c *channel) judge(f *file) (verdict, *entry) {
+	c.history.liftOrders(&f.described, f.arrival.at)
 	return c.history.judge(&f.described, f.arrival.at.Add(-f.arrival.doubt), time.Now())
 }
 

@@ -168,11 +168,7 @@ func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outs
 	for _, o := range h.outsiders {
 		// An id is enough, unless it is on air again or begins anew.
 		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		wentOn := o.ordered && o.wentOn(f, now)
-		if !byID && !wentOn && !o.mayHaveMade(f, now) {
-			continue
-		}
-		if o.ordered = wentOn || o.ordered && o.isHeard(now); found == nil || o.fitsBetter(f, found) {
+		if (byID || o.mayHaveMade(f, now) || o.ordered && o.skipsTo(f)) && (found == nil || o.fitsBetter(f, found)) {
 			found = o
 		}
 	}

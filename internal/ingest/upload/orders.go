@@ -30,21 +30,30 @@ func (h *history) obeyOrder(heard time.Time) {
 
 func (h *history) endedByOrder() bool { return !h.onAir && h.obeyed == h.broadcast }
 
-// isHeard reports whether an outsider's files have been coming without a pause.
-func (o *outsider) isHeard(now time.Time) bool {
-	return now.Sub(o.heard) < playlist.OffAir+length(&o.last)
+// liftOrders frees a file's sender from an order, if it had paused before the file arrived.
+func (h *history) liftOrders(f *playlist.UploadFile, arrived time.Time) {
+	for _, o := range h.outsiders {
+		if o.ordered && o.last.Sender == f.Sender && (hasID(f) || comesAfter(&o.last, f)) {
+			o.ordered = o.pauseBefore(f, arrived) < playlist.OffAir+length(&o.last)
+		}
+	}
 }
 
-// wentOn reports whether a file shows that the outsider has been making files ever since its last, which were not judged here.
-func (o *outsider) wentOn(f *playlist.UploadFile, now time.Time) bool {
-	if f.Number <= o.last.Number+1 || f.Number >= largestCount || !comesAfter(&o.last, f) {
-		return false
+// skipsTo reports whether a file's number shows that the outsider has made others since its last, which were not judged here.
+func (o *outsider) skipsTo(f *playlist.UploadFile) bool {
+	return f.Number > o.last.Number+1 && f.Number < largestCount && comesAfter(&o.last, f)
+}
+
+// pauseBefore returns how long the outsider can have rested before it made a file.
+func (o *outsider) pauseBefore(f *playlist.UploadFile, arrived time.Time) time.Duration {
+	if !o.skipsTo(f) {
+		return arrived.Sub(o.heard)
 	}
 	made := f.Begin.Sub(o.last.End)
 	if resetsClock(&o.last, f) {
 		made = time.Duration(f.Number-o.last.Number-1) * length(&o.last)
 	}
-	return now.Sub(o.lastCame)-made < playlist.OffAir+length(&o.last)
+	return min(arrived.Sub(o.heard), arrived.Sub(o.lastCame)-made)
 }
 
 // Ended remembers the uploaders that have gone on after an order. It can outlive a Server, since a restored playlist group has forgotten them.

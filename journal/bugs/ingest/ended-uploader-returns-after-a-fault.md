@@ -14,6 +14,8 @@ A restarted gateway knew only the last file from before the order, and took one 
 
 **Tests.** Three new stories of `TestAnOrderKeepsOutAnUploaderThatJustGoesOn` failed before the fix.
 
+My first fix passed those and failed on real processes. It timed a file from when it was judged, and files wait out an outage in the gateway. A fourth story covers that.
+
 **What stays.** Files that are numbered by the date run on while their sender rests, so for those an outage is still a pause. So is a restore that the gateway's process does not outlive. `rotate-key` and `suspend` hold through both.
 
 **Cost.** Under a kilobyte for a day, for each channel whose uploader goes on after an order.
