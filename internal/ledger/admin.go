@@ -20,9 +20,7 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	if disk := s.fullestDisk(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
-	for _, peer := range s.port.Seen() {
-		reply.Seen = append(reply.Seen, &pb.Holder{Role: peer.Role.String(), Name: peer.Name})
-	}
+	reply.Seen = s.seen()
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
 		if g == moneyGroup && status.Serving && !s.hasCopied() {

@@ -77,7 +77,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceRetireEngineProcedure:       admin,
 	api.LedgerServiceRevokeProcedure:             admin,
 	api.LedgerServiceListRevokedProcedure:        {proof.RoleLedger, proof.RoleRecorder},
-	api.LedgerServiceGetNodeProcedure:            admin,
+	api.LedgerServiceGetNodeProcedure:            {proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceListMembersProcedure:        admin,
 	api.LedgerServiceAddMemberProcedure:          admin,
 	api.LedgerServiceRemoveMemberProcedure:       admin,

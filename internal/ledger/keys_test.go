@@ -92,7 +92,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"RetireEngine":       {"admin", &pb.RetireEngineRequest{}},
 		"Revoke":             {"admin", &pb.Holder{}},
 		"ListRevoked":        {"ledger recorder", &pb.ListRevokedRequest{}},
-		"GetNode":            {"admin", &pb.GetNodeRequest{}},
+		"GetNode":            {"admin ledger", &pb.GetNodeRequest{}},
 		"ListMembers":        {"admin", &pb.ListMembersRequest{}},
 		"AddMember":          {"admin", &pb.Member{Name: n.members[0].Name, Address: n.members[0].Address}},
 		"RemoveMember":       {"admin", &pb.RemoveMemberRequest{Name: "nobody"}},

@@ -125,7 +125,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	go s.archiveNotices(ctx)
 	tasks.Go(func() error {
-		pace.Repeat(ctx, time.Second, s.noteCallers)
+		s.noteCallers(ctx)
 		return nil
 	})
 	go s.watchEvidence(ctx)

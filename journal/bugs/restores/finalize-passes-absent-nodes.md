@@ -14,11 +14,13 @@ Only nodes that had called lately were counted.
 
 Every gateway in the money group counts, absent or not. Each ledger node also notes in its folder the name of every referee and recorder that calls it. A record in the money group would be simpler, but would need the very version that is being finalized.
 
-A referee that has never called the leader, since that was upgraded, is still unknown.
+A tester then replaced the ledger's disks one by one, which lost the names. So each node now asks each other for its names once after it starts.
+
+A referee or recorder that stopped before any ledger node was upgraded is still unknown. `f416694f` wrote its name nowhere, so such a network has the same files as one that never had it. It exits at its next start, and says that it must be upgraded.
 
 ## Tests
 
-`TestAnUpgradeIsNotFinalWhileARefereeIsDown`, in `internal/ledger`.
+`TestAnUpgradeIsNotFinalWhileARefereeIsDown` and `TestANodeOnANewDiskLearnsOfARefereeThatIsDown`, in `internal/ledger`. `TestAnUpgradeWaitsForARefereeThatOnlyTheLastReleaseHeard` is marked.
 
 ## Cost
 
