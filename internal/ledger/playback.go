@@ -86,6 +86,7 @@ func (s *service) CreatePlaybackToken(ctx context.Context, r *pb.CreatePlaybackT
 	if peer := peerOf(ctx); peer.Role == proof.RoleAdmin {
 		grant.Admin = peer.Name
 	}
+	grant.ByOwner = grant.Admin == ""
 	token, err := playtoken.Sign(key.Id, s.secretOf(channel.Account, key), grant, expires)
 	return &pb.PlaybackToken{Token: token, ExpiresUnixMs: expires.UnixMilli()}, err
 }

@@ -1685,10 +1685,12 @@ func (x *Engine) GetRetired() bool {
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "ledger", "gateway", "referee" or "admin".
-	Role          string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Role string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Set by the ledger for an admin that is revoked under version 7 or later. Playback tokens that name no maker may be its own.
+	EndsUnnamedTokens bool `protobuf:"varint,3,opt,name=ends_unnamed_tokens,json=endsUnnamedTokens,proto3" json:"ends_unnamed_tokens,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
@@ -1733,6 +1735,13 @@ func (x *Holder) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Holder) GetEndsUnnamedTokens() bool {
+	if x != nil {
+		return x.EndsUnnamedTokens
+	}
+	return false
 }
 
 // A Slice is the part [offset, offset + size) of a book.
@@ -2677,10 +2686,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
-	"\aretired\x18\x03 \x01(\bR\aretired\"0\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\"`\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
+	"\x13ends_unnamed_tokens\x18\x03 \x01(\bR\x11endsUnnamedTokens\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\xeb\x05\n" +

@@ -32,6 +32,7 @@ const (
 
 var (
 	errOtherVideo   = errors.New("the playback token is for another channel or recording; its sub must be this channel's playback_id")
+	errMakerUnknown = errors.New("the playback token is from before an upgrade, and may be that of an admin whose key is revoked; get a new one")
 	errMakerRevoked = errors.New("the playback token was made by an admin whose key is revoked")
 	errBehind       = viewers.Refuse(http.StatusServiceUnavailable, "this gateway cannot learn who may watch; try again, or try another gateway")
 )
@@ -159,8 +160,10 @@ func (g Gate) judge(access registry.Access, view *playlist.View, subject viewers
 		return errOtherVideo
 	case view != nil && view.Access.Version > 0 && view.Access.CreationID != access.CreationID:
 		return errBehind // The playlist is still that of an earlier channel of this name.
-	case grant.Admin == "":
+	case grant.ByOwner, !access.IsBuiltIn(grant.KeyID) && grant.Admin == "":
 		return nil
+	case grant.Admin == "" && g.Registry.EndsUnnamedTokens():
+		return errMakerUnknown
 	case g.Registry.Revoked(proof.RoleAdmin, grant.Admin):
 		return errMakerRevoked
 	}

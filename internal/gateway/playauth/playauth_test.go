@@ -29,6 +29,7 @@ type ledger struct {
 	private, cutOff                   bool
 	deleted, noPlaylist, sharedOutage bool
 	access                            playlist.Access
+	revoked                           []*v1.Holder
 }
 
 func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error) {
@@ -39,9 +40,9 @@ func (l *ledger) Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error
 	}
 	account := &v1.Account{Name: "acme"}
 	for _, id := range l.keys {
-		account.SigningKeys = append(account.SigningKeys, &v1.SigningKey{Id: id, Secret: "secret of " + id})
+		account.SigningKeys = append(account.SigningKeys, &v1.SigningKey{Id: id, Secret: "secret of " + id, BuiltIn: id == "built-in"})
 	}
-	return &v1.SyncResponse{Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}}, nil
+	return &v1.SyncResponse{Version: l.version, Accounts: []*v1.Account{account}, Channels: []*v1.Channel{l.channel()}, Revoked: l.revoked}, nil
 }
 
 func (l *ledger) channel() *v1.Channel {
@@ -167,5 +168,25 @@ func TestAGatewayThatIsBehindNeverJudgesByItsOldCopy(t *testing.T) {
 
 		l.restrict(func() { l.private, l.cutOff = false, true })
 		require.NoError(t, ask(""), "it has turned public")
+	})
+}
+
+func TestATokenThatNamesNoMakerEndsWhenAnAdminIsRevoked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &ledger{private: true, keys: []string{"built-in", "site"}, revoked: []*v1.Holder{{Role: "admin", Name: "before-the-upgrade"}}}
+		gate := l.gate(t)
+		ask := func(token string) error {
+			_, err := gate.Authorise(t.Context(), viewers.Subject{Channel: "news"}, token)
+			return err
+		}
+		owners, err := playtoken.Sign("built-in", "secret of built-in", playtoken.Grant{PlaybackID: money.PlaybackID(l.channel()), ByOwner: true}, time.Now().Add(time.Hour))
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.NoError(t, ask(l.token(t, "built-in")))
+		l.change(func() { l.revoked = []*v1.Holder{{Role: "admin", Name: "eve", EndsUnnamedTokens: true}} })
+		time.Sleep(time.Second)
+		require.ErrorContains(t, ask(l.token(t, "built-in")), errMakerUnknown.Error())
+		require.NoError(t, ask(owners))
+		require.NoError(t, ask(l.token(t, "site")))
 	})
 }

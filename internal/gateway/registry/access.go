@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"slices"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -61,4 +62,9 @@ func (a Access) Secret(keyID string) string {
 		}
 	}
 	return ""
+}
+
+// IsBuiltIn reports whether a signing key is the one with which the ledger makes the account's tokens.
+func (a Access) IsBuiltIn(keyID string) bool {
+	return slices.ContainsFunc(a.keys, func(key *v1.SigningKey) bool { return key.GetId() == keyID && key.GetBuiltIn() })
 }

@@ -16,6 +16,16 @@ func (d *Registry) Revoked(role proof.Role, name string) bool {
 	return v.revoked[holder] != nil || slices.Contains(d.heard(v), holder)
 }
 
+// EndsUnnamedTokens reports whether an admin is revoked that may have made playback tokens before they named their makers.
+func (d *Registry) EndsUnnamedTokens() bool {
+	for _, holder := range d.view.Load().revoked {
+		if holder.GetEndsUnnamedTokens() {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *Registry) heard(v *view) []Revocation {
 	if h := d.hearsay.Load(); h != nil && len(*h) > len(v.revoked) {
 		return *h

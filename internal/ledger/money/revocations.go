@@ -27,6 +27,7 @@ func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
 	if err := CheckName(h.Role, h.Name); err != nil || s.revoked[holderOf(h)] != nil {
 		return h, err
 	}
+	h = &pb.Holder{Role: h.Role, Name: h.Name, EndsUnnamedTokens: s.since(version7) && h.Role == proof.RoleAdmin.String()}
 	// There is no limit: a thief with an admin key would fill it, and could then not be revoked.
 	s.revoked[holderOf(h)] = h
 	s.feed.touch(h)

@@ -24,6 +24,10 @@ type Grant struct {
 	Recording string
 	// Admin, if set, names the admin that had it made. It ends when that one's key is revoked.
 	Admin string
+	// ByOwner says that the ledger made it for an account's own key. One that it made before version 7 has neither.
+	ByOwner bool
+	// KeyID is set by Verify.
+	KeyID string
 }
 
 // Covers reports whether the grant opens what a request wants.
@@ -31,8 +35,8 @@ func (g Grant) Covers(wanted Grant) bool {
 	return g.PlaybackID == wanted.PlaybackID && (g.Recording == "" || g.Recording == wanted.Recording)
 }
 
-// adminClaim is named so that no backend's own claim is taken for it.
-const adminClaim = "tombola_admin"
+// These are named so that no backend's own claim is taken for them.
+const adminClaim, ownerClaim = "tombola_admin", "tombola_owner"
 
 // A RecordingClaim may be left out, but not be empty or null. A backend's unset variable would otherwise open the whole channel.
 type RecordingClaim string
@@ -47,8 +51,8 @@ func (c *RecordingClaim) UnmarshalJSON(text []byte) error {
 
 // Sign returns a token. The key is the text of the secret itself.
 func Sign(keyID, secret string, grant Grant, expires time.Time) (string, error) {
-	claims := jwt.MapClaims{"sub": grant.PlaybackID, "exp": expires.Unix(), "recording": grant.Recording, adminClaim: grant.Admin}
-	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == "" })
+	claims := jwt.MapClaims{"sub": grant.PlaybackID, "exp": expires.Unix(), "recording": grant.Recording, adminClaim: grant.Admin, ownerClaim: grant.ByOwner}
+	maps.DeleteFunc(claims, func(_ string, value any) bool { return value == "" || value == false })
 	token := jwt.NewWithClaims(jwt.SigningMethodHS256, claims)
 	token.Header["kid"] = keyID
 	return token.SignedString([]byte(secret))
@@ -103,7 +107,7 @@ func Verify(token string, secretOf func(keyID string) string) (Grant, error) {
 	if err := cmp.Or(checkTimes(claims), checkAudience(claims)); err != nil {
 		return Grant{}, err
 	}
-	return grantOf(claims)
+	return grantOf(parsed.Header, claims)
 }
 
 // HasExpired is for a token that Verify has accepted earlier.
@@ -147,7 +151,9 @@ func checkAudience(claims jwt.MapClaims) error {
 	return nil
 }
 
-func grantOf(claims jwt.MapClaims) (grant Grant, _ error) {
+func grantOf(header map[string]any, claims jwt.MapClaims) (grant Grant, _ error) {
+	grant.KeyID, _ = header["kid"].(string)
+	grant.ByOwner, _ = claims[ownerClaim].(bool)
 	grant.Admin, _ = claims[adminClaim].(string)
 	grant.Recording, _ = claims["recording"].(string)
 	// A backend's unset variable must not open the whole channel.
