@@ -46,13 +46,12 @@ func (c *Client) AwaitReturn(channel string) (running bool) {
 }
 
 // A notesWait is the time after an outage in which a playlist may lack a gap that is due.
-type notesWait struct{ started, leaderHeard, from, until time.Time }
+// A gateway that has just started cannot tell whether one has just ended, so it waits too.
+type notesWait struct{ leaderHeard, from, until time.Time }
 
 func (w *notesWait) hearLeader(now time.Time) {
-	if from, until := w.leaderHeard.Add(unheardDue), now.Add(notesTake); !w.leaderHeard.IsZero() && from.Before(until) {
+	if from, until := w.leaderHeard.Add(unheardDue), now.Add(notesTake); from.Before(until) {
 		w.from, w.until = from, until
-	} else if w.leaderHeard.IsZero() && now.Sub(w.started) > notesTake {
-		w.until = until // This gateway has started in an outage, which may have been long.
 	}
 	w.leaderHeard = now
 }

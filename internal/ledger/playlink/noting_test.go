@@ -62,3 +62,23 @@ func TestANoteThatWaitedOutAnOutageLeavesAsSoonAsTheGroupIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAGatewayThatStartsAsAnOutageEndsWaitsForTheOthersNotes(t *testing.T) {
+	for name, ledgerStops := range map[string]bool{"the ledger was down": true, "the gateways were cut off": false} {
+		simnet.Run(t, name, func(t *testing.T) {
+			c, slow := onAirWithEvents(t)
+			if slow.freeze(true, c.hosts...); ledgerStops {
+				c.hosts[0].stop()
+			}
+			go slow.noteThroughOutage(1, time.Now())
+			if time.Sleep(7 * time.Second); ledgerStops {
+				c.hosts[0].start()
+			}
+			newcomer := c.gateway("newcomer")
+			time.AfterFunc(700*time.Millisecond, func() { slow.freeze(false, c.hosts...) })
+			view, err := NewHomes(newcomer.Client, nil).Read(newcomer.ctx(), "c", nil)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, view.Next(), "position 1 is overdue, and shows no gap")
+		})
+	}
+}

@@ -70,7 +70,7 @@ type call struct {
 func newRemote(index int, writeBatcher *writeBatcher) *remote {
 	return &remote{
 		index: uint16(index), writeBatcher: writeBatcher, calls: map[uint64]*call{}, claims: map[place][]*Claim{},
-		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}}, notesWait: notesWait{started: time.Now()},
+		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}},
 	}
 }
 

@@ -4,8 +4,11 @@
 
 **Cause.** After an outage, [reads wait 1 s](read-overtakes-another-gateways-note.md) for the other gateways' notes. A gateway that had never heard a leader knew of no outage.
 
-**Fix.** One that has had to wait over 1 s for its first leader waits for the notes too.
+**Fix.** Every gateway holds its viewers' reads until 1 s after it has first heard a leader.
 
-**Test.** `TestAGatewayThatStartsInAnOutageWaitsForTheOthersNotes`.
+A first fix held them only if that leader had taken over 1 s to come, and so missed a gateway that starts as the outage ends.
+The leader could say whether a wait is needed. But after a cut it would have to remember who is still to come, and a new leader cannot, so we kept the one rule.
 
-**Cost.** Its first viewers wait 1 s more. A gateway that starts within a second of the outage's end still does not wait. To cover that, every start would have to.
+**Test.** `TestAGatewayThatStartsAsAnOutageEndsWaitsForTheOthersNotes`, with a ledger that was down and with gateways that were cut off.
+
+**Cost.** In a gateway's first second, playlists wait for the rest of that second.
