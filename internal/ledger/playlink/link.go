@@ -46,7 +46,7 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	running.Go(func() {
 		for again := true; again; again = slices.Contains(c.network.Nodes(), address) && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-			conn, err := transport.Dial(dialCtx, address, config, clientLimits)
+			conn, err := transport.DialEagerly(dialCtx, address, config, clientLimits)
 			cancel()
 			if err == nil {
 				err = c.use(ctx, l, conn)

@@ -11,4 +11,4 @@ And any answer proves a read, so it would have to hold back the answers to lease
 
 **Test.** `TestAViewersReadWaitsForOtherGatewaysNotesOnlyAfterALongOutage`.
 
-**Cost.** After such an outage, cut or pause, playlists come 1 s later. Segments do not wait. A gateway that started during the outage holds nothing, and one that takes over 1 s longer than the others is still overtaken.
+**Cost.** After such an outage, cut or pause, playlists come 1 s later. Segments do not wait. A gateway that takes over 1 s longer than the others is still overtaken, which [a slow dial](gap-waits-for-a-slow-dial.md) could bring about.
