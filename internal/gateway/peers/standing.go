@@ -13,7 +13,7 @@ import (
 const (
 	// unfitAfter is how long others must be able to serve while this gateway is not.
 	unfitAfter = 2 * time.Second
-	// A publisher loses nothing by moving, and its segment has little time. passOnAfter outlasts another gateway's roll call.
+	// It is only passOnAfter for one that has lost its workers, since the segments that those had must be made again. That outlasts another gateway's roll call.
 	passOnAfter = time.Second
 	// Gateways come back from a shared outage at different times. The time that it lasted is added to the wait, up to this.
 	recoveryGrace = 4 * time.Second
@@ -72,7 +72,8 @@ func (all standings) compare(elapsed time.Duration, own *vitals.Readiness, other
 		case s.cause == "":
 			s.behind = max(s.behind-elapsed, -recoveryGrace)
 		}
-		if alreadyUnfit := s.cause != ""; alreadyUnfit || s.behind >= unfitAfter {
+		lostWorkers := lack == vitals.NoWorkers && betterInReach && s.behind >= passOnAfter
+		if alreadyUnfit := s.cause != ""; alreadyUnfit || lostWorkers || s.behind >= unfitAfter {
 			s.setCause(group, lack)
 		}
 	}

@@ -57,3 +57,14 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 		require.Equal(t, c.away, []bool{all[0].cause != "", all[1].cause != ""}, name)
 	}
 }
+
+func TestUploadsLeaveAGatewayWithoutWorkersAsSoonAsPublishersSegmentsDo(t *testing.T) {
+	ready := vitals.Readiness{Money: true, Groups: []bool{true}, Copy: true, Workers: true}
+	own, all := ready, make(standings, 1)
+	own.Workers = false
+	for range passOnAfter / askEvery {
+		require.Empty(t, all[0].cause)
+		all.compare(askEvery, &own, 1, false, []*vitals.Readiness{&ready})
+	}
+	require.Equal(t, vitals.NoWorkers, all[0].cause)
+}

@@ -14,4 +14,7 @@ The audit allowed a second purchase only after a fault between a gateway and the
 
 **Tests.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`, `TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved`, and the audit's `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`.
 
-**Cost.** The fund may bear a segment or two for each of the gateway's channels. An upload needed no change, since the gateway passes on a file that it sends away: `TestTheUploadInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`.
+**Cost.** The fund may bear a segment or two for each of the gateway's channels.
+
+**Uploads.** A gateway passes on a file whose sender it sends away, so one that came at the cut was listed: `TestTheUploadInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`.
+But that took 3 s of silence, where a publisher's segment leaves after 2 s. By arithmetic, a file that takes 1.6 s to make, and was nearly done, then missed its 6 s. Both now leave together: `TestUploadsLeaveAGatewayWithoutWorkersAsSoonAsPublishersSegmentsDo`. Such a gateway also fails its health check a second sooner.
