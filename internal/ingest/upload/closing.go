@@ -103,6 +103,8 @@ func (c *channel) mayClose(f *file) error {
 		return errNotYet
 	case !h.onAir:
 		return nil
+	case cursor == nil && c.uploads.Uploaded && !h.sending(time.Now()):
+		return nil // The group has no record of its files, as after a restore.
 	case cursor == nil, cursor.File.Sender != last.Sender, h.heard.Sub(f.arrival.at) > dueSlack:
 		return errNotOnAir
 	case slices.ContainsFunc(h.outsiders, func(o *outsider) bool { return names(&o.last) }):

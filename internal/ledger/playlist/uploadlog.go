@@ -98,6 +98,7 @@ func (m *Machine) claimUploads(ch *channel, claim *pb.UploadClaim, clock uint64)
 			ch.gap(m.now, i)
 		}
 	}
+	answer.Uploaded = answer.Uploaded || answer.OnAir && m.mustStartAgain(ch) // A restore forgets who was sending.
 	return answer
 }
 
