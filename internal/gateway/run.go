@@ -98,7 +98,7 @@ func (g *gateway) serve(ctx context.Context, bound listeners) error {
 	encoders, ctx := errgroup.WithContext(ctx)
 	encoders.Go(func() error { return bound.encoders.Serve(ctx, g.encoders) })
 	if g.config.Health != nil {
-		g.config.Health(g.Peers.Health)
+		g.config.Health(g.Peers.Ready)
 	}
 	if g.config.Ready != nil {
 		g.config.Ready()

@@ -51,6 +51,17 @@ func (w *Watch) Health() error {
 	return w.standings.Load().health()
 }
 
+// Ready is Health, once the gateway's first reads need not wait. A rolling restart must not stop the next gateway before that.
+func (w *Watch) Ready() error {
+	if err := w.Health(); err != nil {
+		return err
+	}
+	if w.Playlists.HoldsFirstReads() {
+		return errors.New("just started, and waiting a second for any gaps that other gateways have yet to report")
+	}
+	return nil
+}
+
 func (all standings) health() error {
 	for _, s := range all {
 		switch {

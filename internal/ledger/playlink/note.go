@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
@@ -54,6 +55,15 @@ func (w *notesWait) hearLeader(now time.Time) {
 		w.from, w.until = from, until
 	}
 	w.leaderHeard = now
+}
+
+// HoldsFirstReads reports whether some group's viewers wait for other gateways' notes, because this one has just started.
+func (c *Client) HoldsFirstReads() bool {
+	return slices.ContainsFunc(c.groups, func(g *remote) bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.notesWait.from.Before(c.born) && time.Now().Before(g.notesWait.until)
+	})
 }
 
 // readAfterNotes is readTo for a viewer.

@@ -11,4 +11,6 @@ The leader could say whether a wait is needed. But after a cut it would have to 
 
 **Test.** `TestAGatewayThatStartsAsAnOutageEndsWaitsForTheOthersNotes`, with a ledger that was down and with gateways that were cut off.
 
-**Cost.** In a gateway's first second, playlists wait for the rest of that second.
+**On the way.** `TestEveryGatewayRestartsInTurnAndNothingIsLost` then failed. Each gateway said that it was ready while it held reads, so the next was stopped, and for a moment none answered. `/readyz` now waits too.
+
+**Cost.** A gateway is ready a second later.
