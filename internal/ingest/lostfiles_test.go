@@ -137,3 +137,21 @@ func TestLapsMayBeginAtOneAndBeLostWhole(t *testing.T) {
 		assert.Equal(t, positionsBut(files, 9, 10, 11, 12), sendReset(t, files, name, map[int]time.Duration{9: -1, 10: -1, 11: -1, 12: -1}), "from %d", lowest)
 	}
 }
+
+func TestARetryThatHasTheNextNumberAgainIsNotListedAgain(t *testing.T) {
+	const files, lap, retried = 9, 4, 2
+	for _, afterMs := range []int{6100, 7000, 7800, 14_500} {
+		withUploads(t, func(u *uploads) {
+			send := func(i int) { u.okAs(fmt.Sprintf("@1/%d.ts", i%lap), lossySender{resetsClock: true}.file(i)) }
+			var requests sync.WaitGroup
+			for i := range files {
+				if requests.Go(func() { send(i) }); i == retried {
+					requests.Go(func() { time.Sleep(time.Duration(afterMs) * time.Millisecond); send(i) })
+				}
+				time.Sleep(2 * time.Second)
+			}
+			requests.Wait()
+			assert.Equal(t, positionsBut(files), u.positions(), "retried after %d ms", afterMs)
+		})
+	}
+}

@@ -1,14 +1,18 @@
 package ingest_test
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestTheRestOfAStreamedUploadIsListedThoughItsOwnerFailsInMidFile(t *testing.T) {
@@ -27,4 +31,16 @@ func TestTheRestOfAStreamedUploadIsListedThoughItsOwnerFailsInMidFile(t *testing
 			assert.GreaterOrEqual(t, len(n.listings()), 5, "its owner %s", kind)
 		})
 	}
+}
+
+func TestTheRestOfALastFileThatBreaksOffIsAGap(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.ok(0, piece(0, 8000))
+		data := piece(1, 8000)
+		start := &pacedReader{data[:len(data)/3], len(data)/80 + 1, 100 * time.Millisecond, time.Now()}
+		u.request(http.MethodPut, "/live/"+key+"/1.ts", io.MultiReader(start, iotest.ErrReader(io.ErrUnexpectedEOF)))
+		time.Sleep(5 * time.Second)
+		u.okAs("index.m3u8", []byte("#EXTM3U\n0.ts\n1.ts\n#EXT-X-ENDLIST\n"))
+		assert.Equal(t, []proof.Position{proof.Position(len(u.listed()) + 1)}, u.ends)
+	})
 }

@@ -59,7 +59,12 @@ func (n *simNetwork) expectFile(g *simGateway, f *simFile) {
 	}
 	arrived := slices.MaxFunc([]time.Time{f.made, time.Now()}, time.Time.Compare)
 	n.expect(g, fmt.Sprint(f, " at ", g.name), arrived, func() bool {
-		firstFrame := func(r playlist.UploadRecord) int64 { return int64(r.File.Begin) * simFPS / 45_000 }
+		firstFrame := func(r playlist.UploadRecord) int64 {
+			if frame, reset := n.resetFilm.Load(r.File.Opening); reset {
+				return frame.(int64)
+			}
+			return int64(r.File.Begin) * simFPS / 45_000
+		}
 		records := n.apply(&pb.Command{Op: &pb.Command_UploadClaim{UploadClaim: new(pb.UploadClaim)}}).Uploads.Records
 		records = slices.DeleteFunc(records, func(r playlist.UploadRecord) bool { return firstFrame(r)/(1000*simFPS) != int64(f.film) })
 		i := slices.IndexFunc(records, func(r playlist.UploadRecord) bool { return firstFrame(r) >= f.firstFrame() })

@@ -73,8 +73,9 @@ type simNetwork struct {
 	// losesNote says which notes no other gateway passes on.
 	losesNote func(*notes.Note) bool
 
-	t    *testing.T
-	born time.Time
+	t         *testing.T
+	born      time.Time
+	resetFilm resetFilm
 	// life ends all that runs in the background.
 	life       context.Context
 	end        context.CancelFunc

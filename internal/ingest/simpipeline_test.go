@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -91,7 +90,7 @@ func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.
 	if err != nil {
 		return nil, err
 	}
-	offer, digest := &simPosition{frames: framesOf(g.t, whole)}, g.digestOf(&s.Header, s.UploadPart(), true)
+	offer, digest := &simPosition{frames: g.framesOf(whole)}, g.digestOf(&s.Header, s.UploadPart(), true)
 	seg := &pb.Segment{Broadcast: s.Header.Broadcast, Position: uint64(s.Header.Position), Digest: digest, DurationMs: whole.Source.DurationMs, Part: s.UploadPart().Proto()}
 	opened, err := g.call(&pb.Command{Op: &pb.Command_Open{Open: &pb.Open{Segment: seg}}}, whole.Ingested, func(playlist.Result) {
 		g.logLocked("%s opens %d for %v, %s old", g.name, seg.Position, offer.frames, time.Since(whole.Ingested).Round(time.Millisecond))
@@ -114,10 +113,13 @@ func (g *simGateway) process(ctx context.Context, s *ingest.Segment) (*playlist.
 	return decided.Entry, err
 }
 
-// framesOf numbers the frames that a segment shows, by their timestamps.
-func framesOf(t *testing.T, whole ingest.Whole) (frames []int64) {
+// framesOf numbers the frames that a segment shows, by their timestamps unless those were reset.
+func (n *simNetwork) framesOf(whole ingest.Whole) (frames []int64) {
+	if frames := n.resetFilm.framesIn(n.t, whole.Data); len(frames) > 0 {
+		return frames[len(frames)-int(whole.Source.Frames):]
+	}
 	info, err := mpegts.Scan(whole.Data)
-	assert.NoError(t, err)
+	assert.NoError(n.t, err)
 	for _, unit := range info.Video.Units[len(info.Video.Units)-int(whole.Source.Frames):] {
 		frames = append(frames, (unit.PTS.Sub(0)*simFPS+45_000)/90_000)
 	}

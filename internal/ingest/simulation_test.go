@@ -41,6 +41,8 @@ type simEncoder struct {
 	from, wrap int
 	length     time.Duration
 	streams    bool
+	// resets says that each file's timestamps begin anew.
+	resets bool
 	// It waits so long for an answer, and tries so often. One that roams sends each try to any gateway. Another moves only after a failure.
 	patience time.Duration
 	tries    int
@@ -112,9 +114,14 @@ func (s *simulation) send(e *simEncoder) {
 		times := make([]mpegts.Time, e.frames())
 		for k := range times {
 			times[k] = mpegts.Time((e.film*1000*simFPS + index*len(times) + k) * 90_000 / simFPS)
+			if e.resets {
+				times[k] = mpegts.Time(k * 90_000 / simFPS)
+			}
 		}
 		f := &simFile{simEncoder: e, index: index, made: time.Now().Add(e.length), data: filler.Fill(uint64(e.film<<20+index), 640, 360, times, 0)}
-		s.files = append(s.files, f)
+		if s.files = append(s.files, f); e.resets {
+			s.resetFilm.add(s.t, f)
+		}
 		own := dice{rand.New(rand.NewPCG(s.Uint64(), 0))}
 		s.requests.Go(func() { s.deliver(f, own) })
 		time.Sleep(e.length)
@@ -196,7 +203,7 @@ func (r *pacedReader) Read(p []byte) (int, error) {
 
 // misbehave makes faults, which may overlap, until ctx ends.
 func (s *simulation) misbehave(ctx context.Context, own dice) {
-	for {
+	for len(s.faultKinds) > 0 {
 		select {
 		case <-ctx.Done():
 			return

@@ -134,7 +134,7 @@ func (c *channel) end(f *file, number uint64) error {
 	if broadcast.Number != number {
 		return nil
 	}
-	broadcast.Next += proof.Position(c.history.missingAtEnd(f.lastFiles))
+	broadcast.Next += proof.Position(c.history.gapsAtEnd(f.lastFiles))
 	err := c.server.End(f.ctx, c.name, broadcast)
 	if errors.Is(err, playlist.ErrFenced) {
 		return errNotOnAir

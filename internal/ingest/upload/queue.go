@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -119,14 +120,25 @@ func (h *history) goesBefore(other *file, theirs verdict, f *file, ours verdict)
 	case theirs == repeat, theirs == skipped, theirs == ousted:
 		return false
 	case theirs == later && ours == later:
-		if from := h.cursor().File.Number + 1; resetsClock(a, b) {
-			return sameSeries(a, b) && a.Number-from < b.Number-from // A number that has wrapped overflows, and so goes last.
-		}
-		return b.Begin.Sub(a.Begin) > 0
+		return h.isNearer(other, f)
 	case theirs == later && ours == stranger:
 		return true
 	case theirs == stranger && (ours == later || ours == start):
 		return false
 	}
 	return lower // It may be a restarted encoder's first, and then this file is that encoder's too.
+}
+
+// isNearer reports whether the first of two later files has fewer between it and the cursor.
+func (h *history) isNearer(other, f *file) bool {
+	a, b := &other.described, &f.described
+	if !resetsClock(a, b) {
+		return b.Begin.Sub(a.Begin) > 0
+	}
+	laps := func(f *file) int {
+		steps, _ := h.placeInLaps(&f.described, f.arrival.at)
+		return max(steps-1, 0) / max(int(h.lap()), 1)
+	}
+	from := h.cursor().File.Number + 1 // A number that has wrapped overflows, and so goes last.
+	return sameSeries(a, b) && cmp.Or(cmp.Compare(laps(other), laps(f)), cmp.Compare(a.Number-from, b.Number-from)) < 0
 }

@@ -45,9 +45,12 @@ const (
 // judge also returns the entry that a repeat repeats.
 func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict, *entry) {
 	cursor, earlier, outsider := h.cursor(), h.find(f), h.outsiderOf(f, now)
+	if steps, known := h.placeInLaps(f, arrived); known && earlier == nil && outsider == nil {
+		return verdictAt(steps), nil
+	}
 	if cursor != nil && h.follows(f, earlier != nil || outsider != nil || h.isSuspect(f, arrived, now)) {
-		if earlier != nil && earlier.Broadcast != cursor.Broadcast {
-			return later, nil // It may be an earlier broadcast's retry, so the sender on air gets its time first.
+		if earlier != nil {
+			return h.judgeKnownBytes(earlier, arrived)
 		}
 		return next, nil
 	}
@@ -152,7 +155,7 @@ func (h *history) isVariant(f *playlist.UploadFile, arrived time.Time) bool {
 
 // isReplay reports whether a file that was taken before now begins its film again.
 func (h *history) isReplay(e *entry, arrived, now time.Time) bool {
-	if neverListed := e.Listed == 0 && (e.answer == nil || e.answer.failed()); neverListed && e.File.Number > 1 && h.sending(now) {
+	if !e.wasListed() && e.File.Number > 1 && h.sending(now) {
 		return false // A sender that came in mid-stream may well retry a first file that failed.
 	}
 	if !e.First && e.File.Number != 0 {
@@ -240,3 +243,6 @@ func (h *history) outrun(f *playlist.UploadFile, v verdict, arrived, now time.Ti
 	}
 	return h.onAir && h.heard.Sub(arrived) > dueSlack
 }
+
+// wasListed is true too of a file that is on its way.
+func (e *entry) wasListed() bool { return e.Listed > 0 || e.answer != nil && !e.answer.failed() }

@@ -55,6 +55,9 @@ func (h *history) mayBeAClock(f *playlist.UploadFile) bool {
 // missing returns how many files lie between the cursor and a later one, and need a gap.
 func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 	count := h.missingAfter(h.cursor(), f, arrived)
+	if steps, _ := h.placeInLaps(f, arrived); steps > 0 {
+		count = steps - 1
+	}
 	if h.waived != nil {
 		return min(count, h.missingAfter(h.waived, f, arrived))
 	}
@@ -64,15 +67,25 @@ func (h *history) missing(f *playlist.UploadFile, arrived time.Time) int {
 	return count
 }
 
+// brokeOff reports whether only the start of a file has positions.
+func (e *entry) brokeOff() bool { return e.isUnfinished() || e.File.Hash == 0 }
+
+// lacksGap reports whether a file broke off, and no position of its will show that.
+func (e *entry) lacksGap() bool { return e.brokeOff() && !e.Pending && !e.Gap }
+
 // needsGapBefore reports whether the rest of a file is missing when the next comes, and has no position.
 func (e *entry) needsGapBefore(next *playlist.UploadFile, arrived time.Time) bool {
 	switch {
-	case !e.isUnfinished() && e.File.Hash != 0:
+	case !e.brokeOff():
 		return false
-	case !e.Pending && !e.Gap:
+	case e.lacksGap():
 		return true
 	case resetsClock(&e.File, next):
-		return arrived.Sub(e.arrived)-length(next) > near
+		unheard := arrived.Sub(e.arrived) - length(next)
+		if length(next)-time.Duration(e.Placed.Ms)*time.Millisecond <= shortestFile {
+			unheard -= deadlines.SegmentLength // Its positions hold a whole file, and the last was taken at its first frame.
+		}
+		return unheard > near
 	}
 	return next.Begin.Sub(e.File.Begin)-time.Duration(e.Placed.Ms)*time.Millisecond > shortestFile
 }
@@ -131,6 +144,14 @@ func (h *history) lateness(arrived time.Time) (late time.Duration) {
 		late = max(late, arrived.Sub(e.arrived)-media)
 	}
 	return late
+}
+
+// gapsAtEnd returns how many a broadcast needs, whose closing playlist names these last files.
+func (h *history) gapsAtEnd(named []playlist.UploadFile) int {
+	if cursor := h.cursor(); cursor != nil && cursor.lacksGap() {
+		return max(h.missingAtEnd(named), 1)
+	}
+	return h.missingAtEnd(named)
 }
 
 // missingAtEnd returns how many files follow the cursor, up to the last that a closing playlist names. That may no longer name the cursor.

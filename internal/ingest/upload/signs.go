@@ -126,5 +126,9 @@ func liesBetween(a, f, b *playlist.UploadFile) bool {
 	if a.Number < b.Number {
 		return a.Number < f.Number && f.Number < b.Number && (!comesAfter(a, b) || comesAfter(a, f) && comesAfter(f, b))
 	}
-	return f.Begin.Sub(a.End) >= -tolerance(a) && b.Begin.Sub(f.End) >= -tolerance(f) // The numbers have wrapped.
+	return isTimedBetween(a, f, b) // The numbers have wrapped.
+}
+
+func isTimedBetween(a, f, b *playlist.UploadFile) bool {
+	return f.Begin.Sub(a.End) >= -tolerance(a) && b.Begin.Sub(f.End) >= -tolerance(f)
 }

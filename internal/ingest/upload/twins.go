@@ -22,7 +22,8 @@ func (c *channel) hasTwins() bool { return time.Since(c.twinsSeen) < playlist.Of
 
 // awaitTwin holds each file for dueSlack while such senders are about. It returns errTwins for one whose twin has come, and nil for one that may be judged.
 func (c *channel) awaitTwin(f *file) error {
-	if cursor := c.history.cursor(); cursor != nil && areTwins(&cursor.File, &f.described) {
+	_, inAnotherLap := c.history.placeInLaps(&f.described, f.arrival.at)
+	if cursor := c.history.cursor(); cursor != nil && areTwins(&cursor.File, &f.described) && !inAnotherLap {
 		f.hasTwin = true
 	} else if !c.hasTwins() {
 		return nil

@@ -71,10 +71,11 @@ func (h *history) lowestNumber() uint64 {
 // lap returns how many numbers have been seen to be in use.
 func (h *history) lap() uint64 { return h.highestNumber() + 1 - h.lowestNumber() }
 
+func (h *history) hasWrapped() bool { return !slices.IsSortedFunc(h.run(), compareNumbers) }
+
 // withWholeLaps returns how many files are missing if time shows more than their numbers do, by whole laps.
 func (h *history) withWholeLaps(byNumber, byTime uint64) uint64 {
-	wraps := !slices.IsSortedFunc(h.run(), compareNumbers)
-	if wraps && h.countsFiles() && byTime > byNumber && (byTime-byNumber)%h.lap() == 0 {
+	if h.hasWrapped() && h.countsFiles() && byTime > byNumber && (byTime-byNumber)%h.lap() == 0 {
 		return byTime
 	}
 	return byNumber

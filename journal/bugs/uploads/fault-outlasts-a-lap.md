@@ -1,0 +1,24 @@
+# When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order
+
+**Found by** a tester, with numbers that wrap at 4.
+
+- With reset timestamps and no fault, a retry that came 7 s late was listed again. The next true file got 409, and no gap.
+- After a 9 s pause of the ledger, 17 of 24 sole uploaders got a lap of false gaps, and lost punctual files. All 12 with reset timestamps were told that they were two senders.
+
+**Cause.** A file with the next number was the next file, even if the record had its very bytes, or it had come 6 s before the last one. The simulation wrapped at 10, had no fault over 9 s, and never reset timestamps.
+
+**Fix.** A number says only where in a lap a file belongs.
+
+| What says which lap | Rule |
+|---|---|
+| Its bytes are on record | It is a retry, unless the file before was a repeat too, as with a still picture. If it comes just when the next is due, it may begin a loop, so it waits until that one is overdue |
+| Its timestamps | One that fits a hole was passed over |
+| Its arrival, if timestamps are reset | No file comes before it is made. One that is too early for its number belongs to the last hole with that number. One that is late by just whole laps follows that many gaps |
+
+The times come from the earliest that any file on record has shown, since the last one may be a late retry.
+
+**What cannot be told.** With reset timestamps, a retry whose first try the owner never saw can come a whole lap late, ahead of the true file with that number. Both requests look alike, and it is listed in that one's place. A lap of a minute, or no wrap, avoids that.
+
+**Tests.** `TestARetryThatHasTheNextNumberAgainIsNotListedAgain`, and `TestUploadsWhoseNumbersWrapWithinAnOutageKeepTheirOrderAndTheirCount`, of which 43 of 120 runs failed before. It also showed one gap too many after a streamed file whose owner had changed, which is mended.
+
+**Cost.** A film that loops with just the length of a lap, under reset timestamps, is taken for retries unless its first repeat is punctual. That one waits 1.3 s.
