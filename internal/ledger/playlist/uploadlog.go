@@ -36,6 +36,7 @@ type uploadLog struct {
 	waived storedUpload
 }
 
+// A storedUpload's Age is how long before the group's clock began it arrived.
 type storedUpload struct {
 	UploadRecord
 	arrived Time
@@ -74,9 +75,17 @@ func (u *uploadLog) expire(now Time) {
 // age adds to each record the time that the group's clock did not count.
 func (u *uploadLog) age(outage Time) {
 	for i := range u.records {
-		u.records[i].arrived -= min(u.records[i].arrived, outage)
+		u.records[i].backdate(outage)
 	}
-	u.waived.arrived -= min(u.waived.arrived, outage)
+	if u.waived.Serial != 0 {
+		u.waived.backdate(outage)
+	}
+}
+
+func (r *storedUpload) backdate(by Time) {
+	const oldest = 24 * time.Hour // A wall clock may be years off.
+	r.Age = min(r.Age+min(by, r.arrived.Add(oldest)).since(r.arrived), oldest)
+	r.arrived -= min(r.arrived, by)
 }
 
 // waive takes the owner's word that an upload needs no position, unless a later one has one already.
@@ -131,7 +140,7 @@ func (ch *channel) claimUploads(now Time, claim *pb.UploadClaim, clock uint64) *
 		answer.Records = append(answer.Records, ch.describeUpload(now, &u.records[i]))
 	}
 	if waived := u.waived.UploadRecord; waived.Serial != 0 {
-		waived.Age = now.since(u.waived.arrived)
+		waived.Age += now.since(u.waived.arrived)
 		answer.Waived = &waived
 	}
 	return answer
@@ -158,7 +167,7 @@ func (t Time) since(earlier Time) time.Duration {
 
 func (ch *channel) describeUpload(now Time, stored *storedUpload) UploadRecord {
 	r := stored.UploadRecord
-	r.Age = now.since(stored.arrived)
+	r.Age += now.since(stored.arrived)
 	decided := false
 	for i := range ch.pending {
 		s := &ch.pending[i]
@@ -257,7 +266,7 @@ func (ch *channel) recordUploadPart(seg *segment, arrived Time) {
 	}
 	r := &u.records[i]
 	if r.File.Hash == 0 {
-		r.File, r.arrived = part.File, arrived
+		r.File, r.arrived, r.Age = part.File, arrived, 0
 	}
 	if part.Last {
 		r.Parts = part.Index + 1
