@@ -436,8 +436,13 @@ func refusalOf(o *outsider) error {
 // refuseSkipped blames the sender only if the file came after the one that passed it.
 func (h *history) refuseSkipped(f *file) error {
 	run := h.run()
+	_, inEarlierLap := h.placeInLaps(&f.described, f.arrival.at)
+	if inEarlierLap {
+		h.notePassed(&f.described, f.arrival.at)
+	}
 	for i := len(run) - 1; i > 0; i-- {
-		if liesBetween(&run[i-1].File, &f.described, &run[i].File) && f.arrival.at.Add(-f.arrival.doubt).Before(run[i].arrived) {
+		passed := inEarlierLap || liesBetween(&run[i-1].File, &f.described, &run[i].File)
+		if passed && f.arrival.at.Add(-f.arrival.doubt).Before(run[i].arrived) {
 			return ingest.Gap("the upload came in time, but a gateway was paused, cut off or short of CPU, and a later one went ahead of it; go on with the next")
 		}
 	}

@@ -19,6 +19,8 @@ type history struct {
 	entries []*entry // by serial
 	// waived is the last file that an earlier epoch took after those, and refused with no position. It is nil once the cursor has moved.
 	waived *entry
+	// passed has the last files of a sender in laps that came after their turns. They have no serials.
+	passed []*entry
 	// unsent counts the files after those that a closing playlist named. They are gaps.
 	unsent uint64
 	// broadcast is the channel's newest. If an upload began it, the cursor is its last entry.

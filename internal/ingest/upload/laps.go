@@ -39,7 +39,17 @@ func (h *history) placeInLaps(f *playlist.UploadFile, arrived time.Time) (steps 
 	for _, e := range run[1:] {
 		t.add(e)
 	}
+	if firstTry := newest(h.passed, f); firstTry != nil {
+		arrived = firstTry.arrived
+	}
 	return t.place(f, arrived)
+}
+
+// notePassed keeps a file's retry from being taken for the file that has its number a lap later.
+func (h *history) notePassed(f *playlist.UploadFile, arrived time.Time) {
+	if newest(h.passed, f) == nil {
+		h.passed = append(h.passed[max(len(h.passed)+1-maxLost, 0):], &entry{UploadRecord: playlist.UploadRecord{File: *f}, arrived: arrived})
+	}
 }
 
 func verdictAt(steps int) verdict {

@@ -10,3 +10,14 @@ Uploads had been [cured of this](../uploads/upload-behind-a-late-one.md), and st
 **Test.** `TestAStreamsSegmentsAfterAShortStallKeepTheirOwnSixSeconds`. Without the fix, segments are dated up to 1.3 s late until the stream ends.
 
 **Cost.** After a stall, up to three segments of a stream go to the workers together.
+
+## Longer stalls
+
+That left the rest of a longer backlog to go one at a time, each with 6 s from its turn. We had seen only two other ways: to count the wait, and lose half of a 20 s backlog, or to send all at once, and make gaps in other channels.
+
+**Fix.** What only catches up goes three at a time, which is as many as before, and its wait counts. A stream's wait is the time for which nothing was read, since its bytes lie in the socket meanwhile. Only what is ahead of real time is dated by its turn.
+
+**Tests.** `TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds`, and `TestUploadsAfterALongStallKeepTheirOwnSixSecondsAndGoThreeAtATime`.
+
+**Cost.** A backlog that three at a time cannot clear in 6 s now has gaps, where all of it was listed late. At 1.6 s a segment, that is one of over 18 s. Its channel is back in real time sooner.
+An older test wanted one worker, at 1.9 s a segment, to list all of a 16 s backlog. That takes 15 s, so it contradicted the promise. It now wants the three that fit.
