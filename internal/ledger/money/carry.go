@@ -2,7 +2,6 @@ package money
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -90,7 +89,7 @@ func (s *state) retryWaiting(byName bool) {
 	})
 }
 
-// tryCarried with byName lets a suspension or a turn to private fall on whatever has its subject's name.
+// tryCarried with byName lets a suspension or a turn to private fall on whatever has its subject's name. All tries by running nodes are so.
 func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
 	switch cmd := CommandOf(d); c := cmd.Change.(type) {
 	case *moneyv1.Command_WithdrawFunds, *moneyv1.Command_WithdrawEarnings:
@@ -98,7 +97,7 @@ func (s *state) tryCarried(d *moneyv1.Decision, byName bool) CarryResult {
 	case *moneyv1.Command_UpdateFund:
 		return s.carryFundWithdrawal(d)
 	case *moneyv1.Command_Convict:
-		return s.carryConviction(c.Convict)
+		return s.carryConviction(d, c.Convict, byName)
 	case *moneyv1.Command_Overturn:
 		return s.carryOverturn(c.Overturn)
 	case *moneyv1.Command_RetireWorker:
@@ -131,41 +130,6 @@ var restorer = &moneyv1.Caller{Admin: true}
 
 // carriedID returns a request id that has not been used. The clauses of one decision have the same.
 func (s *state) carriedID() string { return fmt.Sprint("carried at ", s.feed.version) }
-
-func (s *state) carryConviction(c *pb.Conviction) CarryResult {
-	if _, err := s.worker(c.Worker); err != nil {
-		return Waits // It is banned by the very command that joins it again.
-	}
-	if _, err := s.convict(c, true); err != nil {
-		return Superseded // It was overturned, or the ban is for good already.
-	}
-	return Carried
-}
-
-func (s *state) carryOverturn(r *pb.OverturnRequest) CarryResult {
-	c, err := s.overturn(r)
-	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Unknown {
-		return Waits
-	}
-	return resultOf(c, err)
-}
-
-func (s *state) carryRetirement(r *pb.RetireWorkerRequest) CarryResult {
-	w, err := s.worker(r.Worker)
-	if err != nil {
-		return Carried // Only its operator can join it.
-	}
-	if s.retire(w) != nil {
-		s.retireOnAcquittal(w)
-	}
-	return Carried
-}
-
-func (s *state) retireOnAcquittal(w *worker) {
-	if convict := s.convicts[string(w.Key)]; convict != nil {
-		convict.Standing = pb.Worker_STANDING_RETIRED
-	}
-}
 
 func (s *state) carryAccount(r *pb.CreateAccountRequest) CarryResult {
 	a := s.accounts[r.Name]

@@ -70,7 +70,9 @@ type splitter struct {
 }
 
 func (s *splitter) add(kind ClauseKind, setting string, cmd *moneyv1.Command) {
-	part := &moneyv1.Decision{Command: encode(cmd), Owner: s.of.Owner, Nonce: s.of.Nonce, Creations: s.of.Creations, ReplacedKey: s.of.ReplacedKey}
+	part := &moneyv1.Decision{
+		Command: encode(cmd), Owner: s.of.Owner, Nonce: s.of.Nonce, Creations: s.of.Creations, ReplacedKey: s.of.ReplacedKey, Convict: s.of.Convict,
+	}
 	s.clauses = append(s.clauses, Clause{part, kind, setting})
 }
 

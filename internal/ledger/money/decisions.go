@@ -19,7 +19,7 @@ import (
 func (s *state) decisionOf(cmd *moneyv1.Command) *moneyv1.Decision {
 	switch {
 	case cmd.GetConvict() != nil:
-		return &moneyv1.Decision{}
+		return s.decisionToConvict(cmd.GetConvict().Worker)
 	case cmd.Caller == nil, cmd.Caller.Gateway != "", cmd.GetRedeem() != nil, cmd.GetReleaseWithdrawals() != nil:
 		return nil
 	case cmd.GetApproveEngine() != nil && !cmd.Caller.Admin: // A referee asks at every start.

@@ -192,8 +192,8 @@ func TestNoBanIsLiftedByAHole(t *testing.T) {
 
 		out := s.restore(before)
 		require.True(t, out.Paused)
-		require.Len(t, out.EnterAgain, 1, "the join")
-		s.must(as("op"), s.join("op", "late", 0))
+		require.Empty(t, out.EnterAgain)
+		s.refused(money.Unmet, as("op"), s.join("op", "late", 0))
 		for worker, want := range map[string]pb.Worker_Standing{"w0": pb.Worker_STANDING_BANNED, "late": pb.Worker_STANDING_BANNED, "w1": pb.Worker_STANDING_ACTIVE} {
 			require.Equal(t, want, s.worker(worker).Standing, worker)
 		}

@@ -41,6 +41,8 @@ type saga struct {
 	noBackups atomic.Bool
 	// heard, if set, is given each entry that the ledger applies.
 	heard func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment)
+	// archivesAs, if set, changes each decision before the nodes archive it. It is given nil for other entries.
+	archivesAs func(*moneyv1.Decision)
 	// started has the nodes archive that a channel has begun a broadcast.
 	started func(channel string)
 	// paid is what staff's bank has sent, once for each id.
@@ -91,6 +93,9 @@ func (s *saga) run(m *money.Machine) {
 	m.Hook(money.Hooks{
 		Unlocked: func(u *moneyv1.Unlock) { s.paid[fmt.Sprint(u.Holder, u.RequestId, " ", u.Amount)] = u.Amount },
 		Applied: func(follows *moneyv1.Mark, entry *moneyv1.Batch_Entry, after *moneyv1.Moment) {
+			if s.archivesAs != nil {
+				s.archivesAs(entry.Decision)
+			}
 			for i, w := range nodes {
 				if !s.down[i].Load() {
 					w.Append(follows, entry, after)

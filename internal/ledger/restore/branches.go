@@ -14,19 +14,25 @@ type branches struct {
 	// end and history are the restored branch's.
 	end     *archive.End
 	history *moneyv1.History
+	machine *money.Machine
 
 	bySetting map[string][]archive.Decided
 	// These are by a channel's name. A use is a decision or a broadcast.
 	creations map[string][]archive.Decided
 	uses      map[string][]archive.Place
+	// joins is by a worker's key.
+	joins map[string][]*moneyv1.Command
 }
 
 // leftOutOf pairs left-out decisions with what the restored branch has against them.
-func leftOutOf(set *archive.Set, end *archive.End, history *moneyv1.History, decisions []archive.Decided) (all []leftOut) {
+func leftOutOf(set *archive.Set, end *archive.End, m *money.Machine, decisions []archive.Decided) (all []leftOut) {
 	if len(decisions) == 0 {
 		return nil
 	}
-	b := &branches{set, end, history, map[string][]archive.Decided{}, map[string][]archive.Decided{}, set.Starts()}
+	b := &branches{
+		set: set, end: end, history: m.History(), machine: m, uses: set.Starts(),
+		bySetting: map[string][]archive.Decided{}, creations: map[string][]archive.Decided{}, joins: map[string][]*moneyv1.Command{},
+	}
 	for _, d := range set.Decisions() {
 		b.index(d)
 	}
@@ -43,6 +49,9 @@ func (b *branches) index(d archive.Decided) {
 	} else if name != "" {
 		b.uses[name] = append(b.uses[name], d.Place)
 	}
+	if worker := string(cmd.GetJoinWorker().GetRequest().GetWorker()); worker != "" {
+		b.joins[worker] = append(b.joins[worker], cmd)
+	}
 	for _, c := range money.ClausesOf(d.Decision) {
 		if c.Setting != "" {
 			b.bySetting[c.Setting] = append(b.bySetting[c.Setting], archive.Decided{Decision: c.Decision, Place: d.Place})
@@ -51,7 +60,11 @@ func (b *branches) index(d archive.Decided) {
 }
 
 // identified adds its channel's id to a decision that was archived without, if the files lead back to that channel's creation.
+// A conviction gets its worker likewise.
 func (b *branches) identified(d archive.Decided) *moneyv1.Decision {
+	if c := money.CommandOf(d.Decision).GetConvict(); c != nil {
+		return b.machine.WithConvict(d.Decision, b.joins[string(c.Worker)])
+	}
 	if len(d.Creations) > 0 {
 		return d.Decision
 	}

@@ -150,7 +150,7 @@ func dropUnsafeEntries(m *money.Machine, judged []judgedClause) {
 		case c.result != money.NotCarried:
 		case subject == money.NameTaken:
 			judged[i].result = money.Namesake
-		case subject == money.Deleted, isSetAgain && money.CommandOf(c.Decision).GetCreateChannel() == nil:
+		case subject == money.Deleted, m.JoinsConvict(c.Decision), isSetAgain && money.CommandOf(c.Decision).GetCreateChannel() == nil:
 			judged[i].result = money.Superseded
 		}
 	}

@@ -121,7 +121,7 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	out := &Outcome{End: describe(end), Warnings: append(warnings, doubts(set, end, left)...)}
 	out.Replayed, out.LeftOut = end.Mark.Count-end.Base.Head.Moment.Mark.Count, left.Entries.Count()
 	found := &moneyv1.Replay{Whole: len(left.Entries)+len(out.Warnings) == 0, NewestLife: set.NewestDate(), LeftOut: left.Entries}
-	if err := out.finish(ledger, found, leftOutOf(set, end, history, left.Decisions)); err != nil {
+	if err := out.finish(ledger, found, leftOutOf(set, end, ledger.money, left.Decisions)); err != nil {
 		return nil, err
 	}
 	return out, out.addExhibits(r, files, ledger.money)

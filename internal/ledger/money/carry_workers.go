@@ -1,0 +1,129 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Only its operator can join a worker again, and a cheat's never will. So a conviction brings its worker and its bond along.
+
+func (s *state) decisionToConvict(key []byte) *moneyv1.Decision {
+	w := s.workers[proof.Key(key)]
+	return &moneyv1.Decision{
+		Owner:   s.operators[w.Operator].Key,
+		Convict: &pb.Worker{Key: w.Key, Operator: w.Operator, Rate: w.Rate, Bond: w.Bond, Salt: w.Salt},
+	}
+}
+
+// WithConvict adds its worker to a conviction that was archived without, from that worker's joins.
+func (m *Machine) WithConvict(d *moneyv1.Decision, joins []*moneyv1.Command) *moneyv1.Decision {
+	if d.Convict != nil || len(joins) == 0 {
+		return d
+	}
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	rateOf := func(cmd *moneyv1.Command) ticket.Rate {
+		return cmp.Or(ticket.Rate(cmd.GetJoinWorker().Request.Rate), ticket.DefaultRate)
+	}
+	highest := slices.MaxFunc(joins, func(a, b *moneyv1.Command) int { return cmp.Compare(rateOf(a), rateOf(b)) })
+	join, rate := highest.GetJoinWorker(), rateOf(highest)
+	return &moneyv1.Decision{
+		Command: d.Command, Owner: highest.Caller.GetKey(),
+		Convict: &pb.Worker{Key: join.Request.Worker, Operator: join.Request.Operator, Rate: uint32(rate), Bond: Bond(m.rules, rate), Salt: join.Salt},
+	}
+}
+
+// JoinsConvict reports whether a decision joins a worker that is banned, or that a waiting conviction will bring along.
+func (m *Machine) JoinsConvict(d *moneyv1.Decision) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	key := CommandOf(d).GetJoinWorker().GetRequest().GetWorker()
+	if w, err := m.worker(key); err == nil {
+		return w.Standing == pb.Worker_STANDING_BANNED
+	}
+	bringsIt := func(waiting *moneyv1.Decision) bool { return bytes.Equal(waiting.Convict.GetKey(), key) }
+	return key != nil && m.since(version7) && slices.ContainsFunc(m.recovery.Waiting, bringsIt)
+}
+
+// carryConviction bans at once. It goes on waiting while the bond is held and short, since staff may enter a funding again.
+func (s *state) carryConviction(d *moneyv1.Decision, c *pb.Conviction, replicated bool) CarryResult {
+	o := s.operatorOfConvict(d)
+	if replicated && !s.since(version7) {
+		o = nil // Nodes of version 6 know nothing of it.
+	}
+	w, err := s.worker(c.Worker)
+	if err != nil && o == nil {
+		return Waits // It is banned by the very command that enters its operator again, or joins it.
+	} else if err != nil {
+		// An overturn leaves it retired, so its bond goes back unless it joins again.
+		w = &worker{Worker: &pb.Worker{Key: c.Worker, Operator: o.Name, Rate: d.Convict.Rate, Salt: d.Convict.Salt, Standing: pb.Worker_STANDING_RETIRED}}
+		s.addWorker(w)
+	}
+	if _, err := s.convict(c, true); err != nil {
+		return Superseded // It was overturned, or the ban is for good already.
+	}
+	if o == nil || o.Name != w.Operator || w.HeldUntil == 0 {
+		return Carried
+	}
+	if s.raiseHeldBond(o, w, d.Convict.Bond); w.Bond < d.Convict.Bond && s.since(version7) {
+		return Waits
+	}
+	return Carried
+}
+
+// operatorOfConvict returns nil unless the ledger has the very operator that a conviction's worker had.
+func (s *state) operatorOfConvict(d *moneyv1.Decision) *operator {
+	if o := s.operators[d.Convict.GetOperator()]; o != nil && bytes.Equal(o.Key, d.Owner) {
+		return o
+	}
+	return nil
+}
+
+// raiseHeldBond takes as much as the operator has.
+func (s *state) raiseHeldBond(o *operator, w *worker, to uint64) {
+	more := min(max(to, w.Bond)-w.Bond, o.Balance)
+	if more == 0 {
+		return
+	}
+	o.Balance -= more
+	w.Bond += more
+	held := s.holding(w)
+	raised := proto.CloneOf(held)
+	raised.Held = w.Bond
+	s.held[slices.Index(s.held, held)], s.convictions[slices.Index(s.convictions, held)] = raised, raised
+	s.feed.touch(w.Worker)
+}
+
+func (s *state) carryOverturn(r *pb.OverturnRequest) CarryResult {
+	c, err := s.overturn(r)
+	if refusal, ok := errors.AsType[*Refusal](err); ok && refusal.Reason == Unknown {
+		return Waits
+	}
+	return resultOf(c, err)
+}
+
+func (s *state) carryRetirement(r *pb.RetireWorkerRequest) CarryResult {
+	w, err := s.worker(r.Worker)
+	if err != nil {
+		return Carried // Only its operator can join it.
+	}
+	if s.retire(w) != nil {
+		s.retireOnAcquittal(w)
+	}
+	return Carried
+}
+
+func (s *state) retireOnAcquittal(w *worker) {
+	if convict := s.convicts[string(w.Key)]; convict != nil {
+		convict.Standing = pb.Worker_STANDING_RETIRED
+	}
+}
