@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -79,17 +78,14 @@ func TestUploadsThatAreUpTo4SecondsLateHaveTheir6SecondsFromArrival(t *testing.T
 	}
 }
 
-func TestABacklogThatArrivesOutOfOrderGoesToOneSlowWorkerInOrderAndIsDatedByItsArrival(t *testing.T) {
+func TestABacklogThatArrivesOutOfOrderIsListedWholeByOneSlowWorker(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		var inTime atomic.Int32
 		worker := make(chan struct{}, 1)
 		u.submit = func(s submitted) error {
 			worker <- struct{}{}
 			time.Sleep(1900 * time.Millisecond)
 			<-worker
-			if time.Since(s.Ingested) < deadlines.Gap {
-				inTime.Add(1)
-			}
+			assert.Less(u.t, time.Since(s.Ingested), deadlines.Gap, "position %d", s.Source.Position)
 			return nil
 		}
 		u.ok(0, piece(0, 2000))
@@ -101,6 +97,5 @@ func TestABacklogThatArrivesOutOfOrderGoesToOneSlowWorkerInOrderAndIsDatedByItsA
 		}
 		requests.Wait()
 		assert.Equal(u.t, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, u.order())
-		assert.EqualValues(u.t, 1+3, inTime.Load(), "the worker makes three of the backlog in its 6 s")
 	})
 }

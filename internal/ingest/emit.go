@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -22,7 +21,7 @@ const (
 	// Its renditions are held in memory that all channels share.
 	maxLeadMs  = 60_000
 	maxSpeedMs = 1100
-	// A segment that is more than maxLateness late begins a catchUp, whose rest waits its turn.
+	// A segment that is more than maxLateness late begins a backlog, whose rest waits its turn.
 	// So 6 s of video leave together at most, which any fleet that keeps up with real time lists in time.
 	maxLateness = 4 * time.Second
 	// A shorter segment counts as minCostMs.
@@ -160,16 +159,13 @@ func (b *Broadcast) holdBack() (release func()) {
 // so that it takes no more of the workers than they can finish in time. A segment whose 6 s have begun cannot wait for that.
 func (b *Broadcast) awaitTurn(c datedChunk) {
 	defer b.holdBack()()
-	began := time.Now()
-	if wait := b.due.Sub(began); c.Last && c.ingested.IsZero() && b.last != nil && wait > 0 {
+	if wait := time.Until(b.due); c.Last && c.ingested.IsZero() && b.last != nil && wait > 0 {
 		select {
-		case <-b.backlog.catchUp.turn(c.length()):
 		case <-b.last.Done:
 		case <-time.After(wait):
 		}
 	}
 	b.slots <- struct{}{}
-	b.backlog.catchUp.waited += time.Since(began)
 }
 
 // launch submits a segment with its first chunk.
@@ -193,7 +189,6 @@ func (b *Broadcast) launch(c datedChunk) error {
 		b.place(f)
 	}
 	b.last = f
-	b.backlog.catchUp.launched(f)
 	b.flights.Go(func() {
 		b.fly(ctx, f)
 		if f.Err == nil && !f.Result.Gap {
@@ -267,7 +262,6 @@ func (b *Broadcast) trailer(f *Flight, c datedChunk) segment.Trailer {
 	}
 	ingested, length := c.ingested, time.Duration(c.Ms)*time.Millisecond
 	b.due = ingested.Add(b.lead(ingested) + max(length, minCostMs*time.Millisecond))
-	b.backlog.catchUp.pass(ingested, length, b.realTime)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -298,17 +292,16 @@ func (b *Broadcast) lead(ingested time.Time) time.Duration {
 func inRealTime(took, length time.Duration) bool { return took >= length*3/4 }
 
 // ingested returns when the 6 s begin of a segment that has just been cut, and how long it lay unread.
-// Its wait for its turn or its broadcast counts, unless it is ahead of real time.
+// An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
 func (b *Broadcast) ingested(length time.Duration) (_ time.Time, unread time.Duration) {
 	now := b.server.present()
-	due := earliest(b.due, b.backlog.catchUp.ended.Add(max(length, deadlines.SegmentLength)))
 	switch unread = b.backlog.end(now, length); {
 	case b.upload.arrived.IsZero():
-		return b.backlog.catchUp.came(now.At.Add(-unread), length, now.At.Sub(b.lastCut)), unread
-	case due.After(now.At):
+		return now.At.Add(-unread), unread
+	case b.due.After(now.At):
 		return now.At, 0
 	}
-	return latest(b.upload.arrived, due), b.upload.unread
+	return latest(b.upload.arrived, b.due), b.upload.unread
 }
 
 // seal tells a flight that its stream has ended.

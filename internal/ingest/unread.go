@@ -64,8 +64,6 @@ type backlog struct {
 	behind time.Duration
 	// held is how long the next has lain unread because its broadcast was starting.
 	held time.Duration
-	// catchUp adds the waits of what then comes at once.
-	catchUp catchUp
 }
 
 // unread returns how long ago a segment of this length, which ends with what has just been read, was all there.

@@ -62,7 +62,6 @@ func (s *Server) Join(ctx context.Context, r Request, broadcast playlist.Broadca
 	return s.begin(ctx, r, func(b *Broadcast) error {
 		b.broken = true                     // Its timestamps may have been shifted where it was cut before.
 		b.due = r.Came.At.Add(-maxLateness) // Its next file may well be a late retry.
-		b.backlog.catchUp.ended = b.due
 		b.setOnAir(broadcast)
 		return nil
 	})
@@ -110,7 +109,6 @@ func (b *Broadcast) AddUpload(u *segmenter.Upload, file playlist.UploadFile, fro
 	// One that was here long before the last is not ahead of real time either: the last was late.
 	if inRealTime(arrived.Sub(feed.arrivedBefore).Abs(), u.Span()) && b.due.After(arrived) {
 		b.due = arrived // Any lead that it had was a backlog.
-		b.backlog.catchUp.ended = earliest(b.backlog.catchUp.ended, arrived.Add(-min(u.Span(), deadlines.SegmentLength)))
 	}
 	feed.next.File, feed.arrived, feed.arrivedBefore, feed.unread = file, arrived, arrived, min(came.Unread, time.Since(arrived))
 	cut := false

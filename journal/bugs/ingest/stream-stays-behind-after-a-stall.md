@@ -11,13 +11,17 @@ Uploads had been [cured of this](../uploads/upload-behind-a-late-one.md), and st
 
 **Cost.** After a stall, up to three segments of a stream go to the workers together.
 
-## Longer stalls
+## Longer stalls: a fix that was taken out
 
-That left the rest of a longer backlog to go one at a time, each with 6 s from its turn. We had seen only two other ways: to count the wait, and lose half of a 20 s backlog, or to send all at once, and make gaps in other channels.
+The rest of a longer backlog still goes one at a time, each with 6 s from its turn. [We built a fix](stream-stays-behind-after-a-stall.patch): what only catches up goes three at a time, which is as many as before, and its wait counts.
 
-**Fix.** What only catches up goes three at a time, which is as many as before, and its wait counts. A stream's wait is the time for which nothing was read, since its bytes lie in the socket meanwhile. Only what is ahead of real time is dated by its turn.
+| In simulation | As it is | With the patch |
+|---|---|---|
+| A stream stalls for 12 s, and segments take 3 s | 7 are dated late | None |
+| Nine files come at once, and take 1.6 s each, on a fleet with room | 6 are dated late. All are listed | All are listed within 6 s |
+| Eight files come at once, for one worker that takes 1.9 s each | All are listed, the last after 15 s | **3 are in time, and 5 are lost** |
 
-**Tests.** `TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds`, and `TestUploadsAfterALongStallKeepTheirOwnSixSecondsAndGoThreeAtATime`.
+The last row is `TestABacklogThatArrivesOutOfOrderIsListedWholeByOneSlowWorker`. Those files are 15 s of work, so no order lists them within 6 s: one promise has to give.
+The video cannot be replaced, and the stall had made it late already. So the patch was undone, and `TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds` is marked again.
 
-**Cost.** A backlog that three at a time cannot clear in 6 s now has gaps, where all of it was listed late. At 1.6 s a segment, that is one of over 18 s. Its channel is back in real time sooner.
-An older test wanted one worker, at 1.9 s a segment, to list all of a 16 s backlog. That takes 15 s, so it contradicted the promise. It now wants the three that fit.
+Not tried: to let a backlog go as many at a time as the fleet has room for, and still date each by its turn. An ingest process does not know that room.
