@@ -143,3 +143,13 @@ func TestThePartTargetHoldsWhenAnEncoderReturnsAtALowRate(t *testing.T) {
 	}
 	watchParts(t, func(p proof.Position) []playlist.Part { return cutAt(p, []float64{30, 10}[p/20], never) })
 }
+
+func TestThePartTargetHoldsThoughAFrameIsDroppedAtFourASecond(t *testing.T) {
+	if knownbug.Fails(t, "the target changed on air") {
+		return
+	}
+	frame := 0
+	watchParts(t, func(p proof.Position) []playlist.Part {
+		return cutAt(p, 4, func() bool { frame++; return frame == 18 })[:1]
+	})
+}

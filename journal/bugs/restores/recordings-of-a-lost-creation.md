@@ -9,3 +9,4 @@
 **Tests.** `TestTheRecordingsOfAChannelWhoseCreationIsLostCanBePlayedOrErased`, `TestAnEarlierDeletionDoesNotEraseAChannelWhoseCreationIsLost`.
 
 **Cost.** They still cannot be played. Giving them to the new channel was not built: the same hole may hide that the old one was deleted or made private, and its video would then be served again.
+`TestAChannelWhoseCreationIsLostHasItsRecordingsOnceItIsEnteredAgain` is marked as failing.

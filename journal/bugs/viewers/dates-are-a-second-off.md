@@ -7,6 +7,7 @@
 | Try | Result |
 |---|---|
 | Move each date up to 20 ms toward its signed time | That was the first design. [Shaka Player froze for 7 s at a reconnect, and stopped where timestamps wrap](../../decisions/viewers/stock-players.md#dates-must-run-on-exactly), once one date was 1 ms from the durations before it |
+| The same by 1 ms, the least that a date can show | A proxy did so for Shaka 5.3.8, through one reconnect. With steps of 1 ms and of 20, 4 players of 4 stood still and then lost 6 s of video. With none, 2 of 2 showed every second |
 | Date the first segment better | It is listed before any other has come, and a listed date must not change |
 | Correct it with a discontinuity | Every player then resets its decoder, and Shaka can repeat 4 s at its next change of quality |
 

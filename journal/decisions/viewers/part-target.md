@@ -24,3 +24,13 @@ A test that drops each frame in turn also found that at 60 a second, a first par
 
 **What stays.** An encoder that returns at 10 frames a second, after 30, changes the target: `TestThePartTargetHoldsWhenAnEncoderReturnsAtALowRate` is marked. Its parts of 400 ms fit no target that suited 333. At 10 frames a second, parts have 4, 3 and 3 frames, and no target fits both lengths. To declare them longer would spoil every segment in Shaka, so they stay true and short. `TestPartsFitTheirTargetAtTenFramesASecond` is marked.
 Both follow from the cut, which is at thirds of a second whatever the rate. 300 is 75% of 400, so true durations and the 85% cannot both be had until a new engine cuts by frames.
+
+**One target for all was then tried.** A proxy declared 0.36 s, and fitted every part to it. That would cure the rates under 11, the change of target, and B-frames at once. These are the frames that each player decoded in 20 s, in one run on the builtin engine.
+
+| | Sent | Shaka, true durations | Shaka, fitted | hls.js, either |
+|---|---|---|---|---|
+| 10 frames a second | 200 | 166 | 0 | 200 |
+| 30, with B-frames | 600 | 601 | 90 | 600 |
+
+A playlist that obeys the standard would thus stop a player that now plays, and helps none that was tried. Shaka's 166 was on busy cores, and was not traced.
+`TestThePartTargetHoldsThoughAFrameIsDroppedAtFourASecond` and `TestThePartTargetHoldsThoughFramesAreDroppedAmongCopiedBFrames` are marked too.
