@@ -139,12 +139,20 @@ func TestAServerThatStopsTakesAllTheSRTThatItHasAcknowledged(t *testing.T) {
 	assert.False(t, w.ended(), "the encoder may go on at another gateway")
 }
 
-func TestAServerThatStopsKeepsNoSRTCallerWaitingForAnother(t *testing.T) {
+func TestAServerThatStopsEmptiesTheBufferOfALongSRTLatency(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
+	sendSRT(t, w.srt, time.Minute, slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)))
+	w.stop()
+	assert.GreaterOrEqual(t, w.frames(), 120)
+}
+
+func TestAServerThatStopsKeepsNoSRTCallerWaitingForAnother(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{startTakes: 4 * time.Second})
 	quick := sendSRT(t, w.srt, 0, nil)
-	// This one's buffer outlasts all that a stop waits for it, which is 4 s.
-	sendSRT(t, w.srt, time.Minute, piece(0, 2000)[:mpegts.PacketBytes])
+	// The stop must wait for this one's start, and then for the rest of its buffer.
+	sendSRT(t, w.srt, time.Minute, slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)))
 	told := make(chan time.Time)
 	go func() {
 		_, _ = quick.Read(make([]byte, 2048))

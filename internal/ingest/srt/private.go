@@ -1,10 +1,13 @@
 package srt
 
 import (
+	"container/list"
 	"reflect"
 	"sync"
 
 	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/congestion"
+	"github.com/datarhei/gosrt/packet"
 )
 
 // This file reaches things that gosrt keeps private. Tests fail if an update moves them.
@@ -41,6 +44,19 @@ func (a unansweredACKs) limit() {
 	defer a.lock.Unlock()
 	if a.numbers.Len() > maxUnansweredACKs {
 		a.numbers.Clear()
+	}
+}
+
+// ripen makes the oldest few packets of a connection's latency buffer due now. They must fit gosrt's queue of 1,024, which drops the rest.
+func ripen(conn gosrt.Conn) {
+	const few = 256
+	receiver := *privateField[congestion.Receiver](conn, "recv")
+	lock := privateField[sync.RWMutex](receiver, "lock")
+	lock.Lock()
+	defer lock.Unlock()
+	next := (*privateField[*list.List](receiver, "packetList")).Front()
+	for n := len(*privateField[chan packet.Packet](conn, "readQueue")); n < few && next != nil; n, next = n+1, next.Next() {
+		next.Value.(packet.Packet).Header().PktTsbpdTime = 0
 	}
 }
 

@@ -33,12 +33,10 @@ const (
 	// A caller is lost once it has sent nothing for lostAfter. What it had sent is still played out, for up to longestLatency.
 	// A longer latency would start no broadcast.
 	lostAfter, longestLatency = 5 * time.Second, ingest.IdleTimeout
-	// stopPlayOut is how long a server that stops waits for its callers' buffers.
-	stopPlayOut = 4 * time.Second
 	// pumpMargin is for pump to take the last packets.
 	pumpMargin = 300 * time.Millisecond
 
-	causeUnplayed = "SRT packets were still in the latency buffer when the gateway stopped; keep the latency under 4 s"
+	causeUnplayed = "the gateway stopped, and these SRT packets had waited 20 s more for their turn; send in real time"
 )
 
 var (
@@ -362,7 +360,7 @@ func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() 
 		peer.deaf.Store(0)
 	case !peer.left.Swap(true):
 		peer.finished.Store(peer.heardUs())
-		peer.playOut(longestLatency)
+		peer.playOut(false)
 	}
 }
 
@@ -381,7 +379,7 @@ func (g *eavesdropper) playOut(ctx context.Context) {
 // drain lets a caller that has left come to its own end, which closes its playlist.
 func (p *caller) drain() {
 	const patience = 3 * time.Second
-	if p.playOut(stopPlayOut); p.left.Load() {
+	if p.playOut(true); p.left.Load() {
 		select {
 		case <-p.stopped:
 		case <-time.After(patience):
@@ -394,10 +392,14 @@ func (p *caller) drain() {
 }
 
 // playOut watches the buffer and not the latency, since packets are due by the sender's clock, which drifts.
-func (p *caller) playOut(limit time.Duration) {
+// With atOnce, none waits until it is due.
+func (p *caller) playOut(atOnce bool) {
 	const poll = 20 * time.Millisecond
 	var stats gosrt.Statistics
-	for began := time.Now(); time.Since(began) < limit; time.Sleep(poll) {
+	for began := time.Now(); time.Since(began) < longestLatency; time.Sleep(poll) {
+		if atOnce && len(p.pieces) < backlog/2 {
+			ripen(p.conn)
+		}
 		if p.conn.Stats(&stats); stats.Instantaneous.PktRecvBuf == 0 && (p.left.Load() || len(p.pieces) == 0) {
 			break
 		}
