@@ -94,3 +94,20 @@ func TestAnEncoderIsToldOfAnAuthWebhookThatHangs(t *testing.T) {
 	assert.Contains(t, string(said), "auth webhook")
 	assert.LessOrEqual(t, asked.Load(), int64(3), "each try takes 2 s of the 5")
 }
+
+func TestAnUploadOrAPushIsToldOfAnAuthWebhookThatHangs(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Workers, spec.Gateways = 1, 3, 3
+	n := startNetwork(t, spec)
+	c, sender := n.createChannel("uploads"), n.broadcaster("news", n.Gateways...).sender
+	var asked atomic.Int64
+	var hang func()
+	hang = func() { asked.Add(1); h.meanwhile.Store(&hang); <-t.Context().Done() }
+	h.meanwhile.Store(&hang)
+
+	assert.ErrorContains(t, uploadClip(bounded(t), n.Gateways[0], c.StreamKey, 0), "auth webhook")
+	assert.LessOrEqual(t, asked.Load(), int64(3), "each try takes 2 s of the 5")
+	_, err := sender.Start(bounded(t))
+	assert.ErrorIs(t, err, ingest.ErrAuthWebhook)
+}

@@ -13,8 +13,11 @@ import (
 // ErrNoMedia refuses a peer that shook hands and sent no frame.
 var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address takes broadcasts only, so watch by HLS", ErrMalformed)
 
-// admitWithin bounds a handshake's wait for gateways and the auth webhook, however many of them can be asked.
-const admitWithin = 5 * time.Second
+// ErrAuthWebhook begins the refusal of a sender on which the webhook gave no verdict. Its code is that of ErrUnavailable, so it is known by these words.
+var ErrAuthWebhook = fmt.Errorf("%w: the auth webhook failed", ErrUnavailable)
+
+// AdmitWithin bounds a handshake's wait for gateways, and any sender's wait for the auth webhook, however many gateways can be asked.
+const AdmitWithin = 5 * time.Second
 
 // Admit answers a connection's handshake. Its broadcast begins only at its first frame,
 // because a player that was given the ingest address shakes hands just as an encoder does.
@@ -33,7 +36,7 @@ func (s *Server) Admit(ctx context.Context, r *Request) error {
 	}
 	ctx, timeOut := context.WithCancelCause(ctx)
 	defer timeOut(nil)
-	defer s.AfterAwake(admitWithin, func() { timeOut(context.DeadlineExceeded) })()
+	defer s.AfterAwake(AdmitWithin, func() { timeOut(context.DeadlineExceeded) })()
 	err = Persist(ctx, func(ctx context.Context) (err error) {
 		r.Ends, err = s.Pipeline.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -321,15 +322,22 @@ func (b *Broadcast) Finish() error {
 }
 
 // Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.
+// Its last try may run on, unless the one before failed at the auth webhook.
 func Persist(ctx context.Context, call func(context.Context) error) error {
-	until := time.Now().Add(5 * time.Second)
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	until := time.Now().Add(AdmitWithin)
+	patient, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for before := error(nil); ; time.Sleep(retryPause) {
+	punctual, cancelPunctual := context.WithDeadline(ctx, until)
+	defer cancelPunctual()
+	ctx = patient
+	for before := error(nil); ; pace.Sleep(ctx, retryPause) {
 		last := !time.Now().Before(until)
 		err := call(ctx)
 		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
 			return cmp.Or(before, err) // A try that was cut short has less to say.
+		}
+		if ctx = patient; errors.Is(err, ErrAuthWebhook) {
+			ctx = punctual
 		}
 		if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrSentAway) || last || ctx.Err() != nil {
 			return err

@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -70,6 +71,9 @@ func countRefusal(err error) { refusals.WithLabelValues(kindOf(err).code).Inc() 
 
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
 func RefusalFrom(code, text string) error {
+	if strings.HasPrefix(text, ErrAuthWebhook.Error()) {
+		return &remoteError{ErrAuthWebhook, text}
+	}
 	for _, kind := range refusalKinds {
 		if kind.code == code {
 			return &remoteError{kind.err, text}

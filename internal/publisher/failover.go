@@ -111,6 +111,8 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 		select {
 		case <-ctx.Done():
 			return reply{}, ctx.Err()
+		case <-r.webhookOverdue():
+			return reply{}, r.failure
 		case <-r.arriving:
 		case got := <-r.events:
 			e = &got
@@ -148,6 +150,14 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			return reply{}, err
 		}
 	}
+}
+
+// webhookOverdue fires once an auth webhook that has just failed has had all its time.
+func (r *race) webhookOverdue() <-chan time.Time {
+	if !errors.Is(r.failure, ingest.ErrAuthWebhook) || r.request.segment != nil {
+		return nil
+	}
+	return time.After(ingest.AdmitWithin - r.age())
 }
 
 func (r *race) age() time.Duration {

@@ -55,6 +55,7 @@ type behaviour struct {
 	pausedUntil  time.Time
 	// perRead slows an upload down.
 	perRead, extraWork, grace time.Duration
+	startTakes                time.Duration
 	refusal, noRoom           error
 	result                    ingest.Result
 	uplink                    *uplink
@@ -155,6 +156,7 @@ func (g *gateway) Authorize(_ context.Context, r ingest.Request) (string, error)
 }
 
 func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	time.Sleep(g.get().startTakes)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.starts = append(g.starts, s)

@@ -198,7 +198,7 @@ func (p *Pipeline) askAuthWebhook(ctx context.Context, s ingest.Start, account s
 	}
 	approved, err := p.Auth.Approve(ctx, webhook.Broadcast{Channel: s.Channel, Account: account, Protocol: s.Protocol, Remote: s.Remote})
 	if err != nil {
-		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", ingest.ErrAuthWebhook, err)
 	}
 	if !approved {
 		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)

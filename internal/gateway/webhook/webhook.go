@@ -69,7 +69,7 @@ func (e Endpoint) Approve(ctx context.Context, b Broadcast) (bool, error) {
 	}
 	a := e.post(ctx, rand.Text(), b)
 	if refused := a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests; a.err != nil && !refused {
-		return false, fmt.Errorf("the auth webhook failed: %w", a.err)
+		return false, a.err
 	}
 	return a.err == nil, nil
 }
