@@ -56,6 +56,13 @@ func (c *datedChunk) length() time.Duration { return millis(c.Ms) }
 // spareSegments are a standby's last: whole, and oldest first.
 type spareSegments []datedChunk
 
+func (all spareSegments) length() (total time.Duration) {
+	for _, c := range all {
+		total += c.length()
+	}
+	return total
+}
+
 // from returns the segments to go on air with, or none if the next must be waited for. They begin with the frame that was due at
 // that time, or else with the first that can still be listed. nextDue is that of the video which follows them, if any has come.
 func (all spareSegments) from(at, nextDue time.Time) spareSegments {
@@ -104,9 +111,9 @@ func (all spareSegments) ingestedBy(offset time.Duration) time.Time {
 }
 
 func (all spareSegments) recut(skip time.Duration) spareSegments {
-	whole, end := make([]segmenter.Chunk, len(all)), time.Duration(0)
+	whole, end := make([]segmenter.Chunk, len(all)), all.length()
 	for i, c := range all {
-		whole[i], end = c.Chunk, end+c.length()
+		whole[i] = c.Chunk
 	}
 	chunks := segmenter.Recut(whole, uint32(skip.Milliseconds()), time.Since(all[0].ingested) > freshFor)
 	cut := make(spareSegments, len(chunks))

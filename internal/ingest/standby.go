@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
@@ -27,6 +28,8 @@ const (
 	BackupApp = "backup"
 	// maxSpares cover a relay's longest burst. A standby that sends evenly keeps four, since no frame of an older one could be listed.
 	maxSpares = 7
+	// maxSpent is more gaps than a playlist shows after an outage.
+	maxSpent = playlist.MaxAhead
 	// A standby is previewed at each discontinuity, and after previewEvery segments, since the channel's caps may change.
 	previewEvery = 30
 	// A burst has been read once input has been awaited for burstOver.
@@ -53,8 +56,9 @@ type standbyState struct {
 	// displaced is the number of a broadcast from which it must step down.
 	displaced atomic.Uint64
 
-	spares spareSegments
-	memory *budget.Hold
+	// spent are those before the spares, without their data.
+	spent, spares spareSegments
+	memory        *budget.Hold
 	// untilPreview counts those that need none.
 	untilPreview atomic.Int32
 	// moving says that NoteMove has been called.
@@ -79,7 +83,7 @@ func (b *Broadcast) standBy() {
 func (b *Broadcast) endStandby() {
 	if s := &b.standby; s.active.Swap(false) {
 		s.memory.Release()
-		s.spares = nil
+		s.spent, s.spares = nil, nil
 		standbys.Dec()
 	}
 }
@@ -100,6 +104,10 @@ func (b *Broadcast) keepSpare(c datedChunk) error {
 	}
 	s.spares = append(s.spares, c)
 	kept := min(len(s.spares.since(c.ingested.Add(-spareLife-longestSegment))), maxSpares)
+	for _, old := range s.spares[:len(s.spares)-kept] {
+		old.Data = nil
+		s.spent = append(s.spent[max(len(s.spent)+1-maxSpent, 0):], old)
+	}
 	s.spares = slices.Delete(s.spares, 0, len(s.spares)-kept)
 	bytes := 0
 	for _, spare := range s.spares {
@@ -160,9 +168,21 @@ func (b *Broadcast) changeRole(betweenBursts bool) error {
 		b.standby.cue.Store(nil)
 		b.log.Debug("the standby did not go on air", "cause", err)
 	default:
+		b.SkipPositions(b.gapsBefore(spares, cue.Cue))
 		return b.launchSpares(spares)
 	}
 	return nil
+}
+
+// gapsBefore counts the positions that are owed for video which only the standby had, and which is too old to list.
+func (b *Broadcast) gapsBefore(listable spareSegments, cue *standby.Cue) int {
+	if cue.Next == 0 {
+		return 0
+	}
+	all, first := slices.Concat(b.standby.spent, b.standby.spares), b.Progress().Next
+	lost := all.length() - all.offsetOf(cue.Shown, b.uncut.due) - listable.length()
+	owed := int((lost + deadlines.SegmentLength - standby.ReportEvery) / deadlines.SegmentLength)
+	return max(owed-int(first-min(first, cue.Next)), 0)
 }
 
 // changeRoleBetweenBursts is changeRole for a standby that waits for its next burst. Any goroutine may call it.

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file says where a standby begins: a little before the channel's video ends. See journal/decisions/ingest/where-a-standby-begins.md.
@@ -36,8 +37,10 @@ func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
 	if _, known := v.due[s.VideoBefore]; !known {
 		v.due[s.VideoBefore] = now.Add(-ms(s.SinceSegmentMs))
 	}
-	if s.CutBefore != 0 {
-		v.due[s.CutBefore] = now.Add(-ms(s.SinceCutDueMs))
+	// A stream may use a refused position again. An upload is dated by the group's clock, which leaves out an outage.
+	cutDue := now.Add(-ms(s.SinceCutDueMs))
+	if was, known := v.due[s.CutBefore]; s.CutBefore != 0 && (!known || !s.Uploaded || cutDue.Before(was)) {
+		v.due[s.CutBefore] = cutDue
 	}
 	ends := []time.Time{now.Add(-ms(s.SinceSegmentMs)), v.due[s.VideoBefore]}
 	if s.CutBefore == 0 { // Its process, or the leader, is of the last release.
@@ -54,11 +57,12 @@ func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
 }
 
 // cue tells a standby with this flow to go on from a channel's video that ends then.
-func (f *Flow) cue(reason playlist.Reason, s *pb.AirStatus, end time.Time) *Cue {
+func (w *Watch) cue(reason playlist.Reason, f *Flow, s *pb.AirStatus, end time.Time) *Cue {
 	c := &Cue{Reason: reason, Replaces: s.Broadcast, AfterBurst: f.Burst > 0 || f.Silent > Pause}
 	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
 		return c
 	}
+	c.Next, c.Shown = proof.Position(s.VideoBefore), w.videoEnd.due[s.VideoBefore]
 	if c.From = end.Add(-overlap); s.BurstMs > 0 {
 		c.From = c.From.Add(-moreAfterBursts)
 	}
@@ -77,9 +81,9 @@ func (w *Watch) ObserveUpload(now, fileDue time.Time, steady time.Duration, s *p
 	var even Flow
 	end := w.videoEnd.observe(now, s)
 	if s.Over || ms(s.SincePulseMs) >= publisherLostAfter || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause) {
-		return even.cue(playlist.Failover, s, end), false
+		return w.cue(playlist.Failover, &even, s, end), false
 	}
-	if c := even.cue(playlist.Failback, s, end); steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(fileDue) {
+	if c := w.cue(playlist.Failback, &even, s, end); steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(fileDue) {
 		return c, false
 	}
 	return nil, steady >= SteadyAfter && ms(s.BurstMs) < SilentAfter

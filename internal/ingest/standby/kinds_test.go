@@ -92,6 +92,11 @@ func (s *story) requireSeamless() {
 	s.t.Helper()
 	require.Zero(s.t, s.lostVideo(), videoWasLost)
 	require.LessOrEqual(s.t, s.repeatedVideo(), 2*time.Second, "too much was shown twice")
+	if s.backup != nil && s.backup.burst > deadlines.Gap {
+		return // The primary's last position may be a gap before the next burst.
+	}
+	listed, _ := s.history()
+	require.EqualValues(s.t, len(listed)-1, slices.MaxFunc(listed, func(a, b listing) int { return cmp.Compare(a.position, b.position) }).position, "there is a gap")
 }
 
 // outage ends with a new leader, which the backup's process is the last to find.

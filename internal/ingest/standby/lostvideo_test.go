@@ -65,6 +65,22 @@ func TestAFrozenRelaysLastBurstIsListed(t *testing.T) {
 	})
 }
 
+func TestWhatAStandbyHadInAnOutageIsListedOrAGap(t *testing.T) {
+	for _, fail := range []func(*encoder){crash, fallSilent} {
+		withPairs(t, []kind{stream, uploader(segmentLength)}, func(s *story) {
+			time.AfterFunc(time.Second, func() { fail(s.primary) })
+			lasting(16*time.Second, s.down.Store)
+			s.elect()
+			time.Sleep(30 * time.Second)
+			s.requireOnAir(s.backup)
+			listed, _ := s.history()
+			last := listed[len(listed)-1]
+			segments := last.sender.capturedAt(last.from).Sub(s.primary.capturedAt(0)).Seconds() / segmentLength.Seconds()
+			require.InDelta(s.t, segments+0.5, float64(last.position), 1.5, "each two seconds have a position, but for the uneven segments of the switch")
+		})
+	}
+}
+
 // No node can tell the marked stories below from others that need the opposite. See journal/decisions/ingest/where-a-standby-begins.md.
 
 func TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
 	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -157,6 +158,9 @@ type Cue struct {
 	Replaces uint64
 	// From is when the frame was due that it should begin with. It is zero for a channel that has long been off air, whose viewers wait for nothing.
 	From time.Time
+	// The channel's video ends before position Next, with a frame that was due no later than Shown.
+	Next  proof.Position
+	Shown time.Time
 	// AfterBurst says that it must first read to the end of a burst, which alone shows when the frames in that were due.
 	AfterBurst bool
 }
@@ -216,9 +220,9 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 	silent := ms(s.SilentMs) >= max(SilentAfter, max(e.stall, e.excusedBreak(s))+Pause) && now.Sub(w.inTouch) >= Pause
 	switch {
 	case s.Over || lost || silent && !s.AwaitsSegment:
-		return e.cue(playlist.Failover, s, end)
+		return w.cue(playlist.Failover, &e.Flow, s, end)
 	case s.Backup && !e.Backup && min(e.Steady, now.Sub(w.inTouch)) >= failbackAfter(s):
-		return e.cue(playlist.Failback, s, end)
+		return w.cue(playlist.Failback, &e.Flow, s, end)
 	}
 	return nil
 }
