@@ -102,12 +102,30 @@ func (r *Repairer) awaitLateSound() {
 	video.offset, audio.late = video.offset+audio.late, 0
 }
 
+// holdsStep reports whether a held frame after the first leaves the track's pace.
+func (t *track) holdsStep() bool {
+	for i := 1; i < len(t.held); i++ {
+		if apart(t.at(i)-t.at(i-1), t.pace()) > Jitter {
+			return true
+		}
+	}
+	return false
+}
+
+// unbrokenUntil returns how far the track is known to go on with no step.
+func (t *track) unbrokenUntil() ticks {
+	if len(t.held) < 2 || t.holdsStep() {
+		return t.last
+	}
+	return t.at(len(t.held) - 2)
+}
+
 // shareAClock reports whether the tracks' timestamps say what is in sync, though the other's offset is greater by rise.
 func (r *Repairer) shareAClock(t *track, rise ticks) bool {
 	other := t.other
 	// A pause may have hidden this track's part in the break. Otherwise it may yet come to that.
 	hidden := t.number != other.number && t.hid(rise, r.partedAt)
-	settled := other.last > r.partedAt+settle && (t.last > r.partedAt+settle || t.number == other.number)
+	settled := other.last > r.partedAt+settle && (t.last >= r.partedAt && t.unbrokenUntil() > r.partedAt+settle || t.number == other.number)
 	if !hidden && !settled || other.step() != 0 || other.idle > leastPause+other.pace() {
 		return false
 	}

@@ -158,6 +158,8 @@ func (r *Repairer) place(t *track, h haste) bool {
 		return r.begin(t, h)
 	case t.step() != 0:
 		return r.placeStep(t, h)
+	case h == patient && t.awaitsSoundsStep():
+		return false // Rule 8 may have to move this picture.
 	case !t.isAudio && !t.mendDisplay(h):
 		return false
 	}

@@ -139,6 +139,12 @@ func (t *track) yields() bool {
 	return soundMeasures != t.isAudio
 }
 
+// awaitsSoundsStep reports whether this is video that runs on evenly while a short step back of the sound is in doubt. A pause as long may have hidden its own.
+func (t *track) awaitsSoundsStep() bool {
+	step := t.other.step()
+	return !t.isAudio && step < -Jitter && step >= -smallStep && t.pause() == 0 && !t.holdsStep()
+}
+
 // isToComeTo reports whether the sound has yet to reach the video's step. Only then does it show how much room a break must leave for it.
 func (t *track) isToComeTo(video *track) bool {
 	if !t.begun {

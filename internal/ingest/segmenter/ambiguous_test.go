@@ -10,12 +10,20 @@ import (
 
 // When these streams must be cut, they still look like others. See journal/bugs/timestamps/streams-that-look-like-others.md.
 
-func TestSoundIsInSyncSoonAfterAStepBackThatAPauseHides(t *testing.T) {
+func TestSoundIsInSyncSoonAfterALongStepBackThatBFramesHide(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "the sync at") {
 		return
 	}
-	mixture{film: 2, bundle: 16, lag: 411, pauses: spans{{4580, 431}}, jumps: spans{{4845, -438}}}.play(t, films(t))
+	mixture{film: 2, bundle: 4, lag: 55, pauses: spans{{5327, 1262}}, jumps: spans{{5811, -1271}}}.play(t, films(t))
+}
+
+func TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the sound began after a discontinuity") {
+		return
+	}
+	require.Zero(t, upload(t, shoot(t, 30, pyramid).inFiles(1, -3000)).discontinuities, "the sound began after a discontinuity")
 }
 
 func TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture(t *testing.T) {

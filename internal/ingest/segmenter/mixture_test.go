@@ -199,3 +199,19 @@ func TestAStepBackAfterTheFirstFrameLosesNoSound(t *testing.T) {
 	t.Parallel()
 	mixture{film: 4, bundle: 4, lag: -17, jumps: spans{{14, -1038}}}.play(t, films(t))
 }
+
+// The video shows no step, so it must wait to see whether the sound's is real.
+func TestSoundIsInSyncSoonAfterAStepBackThatAPauseHides(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	mixture{film: 2, bundle: 16, lag: 411, pauses: spans{{4580, 431}}, jumps: spans{{4845, -438}}}.play(t, all)
+	mixture{film: 4, bundle: 4, lag: 350, pauses: spans{{4924, 289}}, jumps: spans{{5046, -426}}}.play(t, all)
+}
+
+// The pictures that were to end the pause have times that the clock leaps over.
+func TestALeapAsAPauseBeginsMakesOneDiscontinuity(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	mixture{film: 2, bundle: 16, lag: 1, pauses: spans{{5356, 5443}}, jumps: spans{{5248, 6016}}}.play(t, all)
+	mixture{film: 3, bundle: 16, lag: -100, pauses: spans{{4681, 4690}}, jumps: spans{{5024, 6529}}}.play(t, all)
+}

@@ -155,7 +155,7 @@ func (s *Segmenter) skipTo(t ticks) error {
 	}
 	// B-frames may have been decoded before the pause, to be shown after it.
 	videoHadPaused := a.next >= v.last+slack || v.awaits() > 0
-	if first := s.announced(max(a.next, s.start)); first < t && videoHadPaused {
+	if first := s.announced(max(a.next, s.start)); first < t && videoHadPaused || first < t-slack {
 		v.putOffFrom(first, t)
 	}
 	end, p := s.start, v.plan(t)
