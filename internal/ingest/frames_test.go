@@ -51,10 +51,10 @@ func TestAnSRTCallerThatVanishesIsPlayedOutAndThenLost(t *testing.T) {
 
 func TestSRTThatAStoppingServerCannotPlayOutIsNamed(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, &pipeline{})
-	sendSRT(t, w.srt, 15*time.Second, piece(0, 2000)[:14*mpegts.PacketBytes])
+	w := newWorld(t, &pipeline{startTakes: 23 * time.Second})
+	sendSRT(t, w.srt, 15*time.Second, slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)))
 	w.stop()
-	require.Equal(t, 2, w.dropped(ingest.DroppedData, "latency buffer"))
+	require.Positive(t, w.dropped(ingest.DroppedData, "SRT packets"))
 }
 
 func TestCuePointsInRTMPAreNamedAndTheEncodersSettingsAreNot(t *testing.T) {

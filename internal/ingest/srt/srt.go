@@ -387,7 +387,7 @@ func (p *caller) drain() {
 	}
 	var stats gosrt.Statistics
 	p.conn.Stats(&stats)
-	p.server.Troubles.Frames.Drop(p.channel, ingest.DroppedData, causeUnplayed, int(stats.Instantaneous.PktRecvBuf))
+	p.server.Troubles.Frames.Drop(p.channel, ingest.DroppedData, causeUnplayed, int(stats.Instantaneous.PktRecvBuf)+len(p.pieces))
 	p.stop(ingest.ErrStopping)
 }
 
