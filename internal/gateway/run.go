@@ -113,8 +113,10 @@ func (g *gateway) serve(ctx context.Context, bound listeners) error {
 	}
 	g.Peers.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
-	defer cancel()
 	undrained, err := g.uploads.Drain(ctx), encoders.Wait()
+	cancel()
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), patience) // SRT's buffers may have taken all that time.
+	defer cancel()
 	var last errgroup.Group
 	if g.Drain(ctx) == nil {
 		last.Go(func() error { return g.Store.Drain(ctx) })
