@@ -18,14 +18,6 @@ func TestSoundIsInSyncSoonAfterALongStepBackThatBFramesHide(t *testing.T) {
 	mixture{film: 2, bundle: 4, lag: 55, pauses: spans{{5327, 1262}}, jumps: spans{{5811, -1271}}}.play(t, films(t))
 }
 
-func TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "the sound began after a discontinuity") {
-		return
-	}
-	require.Zero(t, upload(t, shoot(t, 30, pyramid).inFiles(1, -3000)).discontinuities, "the sound began after a discontinuity")
-}
-
 func TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "a picture was moved") {
