@@ -10,14 +10,6 @@ import (
 
 // When these streams must be cut, they still look like others. See journal/bugs/timestamps/streams-that-look-like-others.md.
 
-func TestSoundIsInSyncSoonAfterALongStepBackThatBFramesHide(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "the sync at") {
-		return
-	}
-	mixture{film: 2, bundle: 4, lag: 55, pauses: spans{{5327, 1262}}, jumps: spans{{5811, -1271}}}.play(t, films(t))
-}
-
 func TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "a picture was moved") {

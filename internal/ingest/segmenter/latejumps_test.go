@@ -28,9 +28,6 @@ func TestAStepBackLateInALongPauseShowsNoPictureTwice(t *testing.T) {
 
 func TestALeapEarlyInAPauseMakesOneDiscontinuity(t *testing.T) {
 	t.Parallel()
-	if knownbug.Fails(t, "is not less than or equal to") {
-		return
-	}
 	mixture{film: 1, bundle: 1, lag: -153, pauses: spans{{6596, 5972}}, jumps: spans{{7029, 8533}}}.play(t, closedFilms(t))
 }
 
