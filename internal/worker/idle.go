@@ -105,7 +105,7 @@ func (w *worker) marketCause() string {
 	case best.TopCap > 0 && rate > best.TopCap:
 		return fmt.Sprintf("its rate of %d is above every broadcaster's cap, of which the highest is %d; %s", rate, best.TopCap, reprice)
 	case best.Unrefereed:
-		return fmt.Sprintf("no referee runs its engine, %s, so workers on an engine that has one come first; "+
+		return fmt.Sprintf("no referee runs its engine, %s, so workers on an engine that has one come first, and so do all others while it awaits a ruling; "+
 			"install another that `tombola engine list --operator NAME` shows, or ask staff for a referee on yours", w.engine.Load().ID)
 	case !best.OnAir:
 		return "no channel is on air at its gateways; there is nothing to do but wait"

@@ -27,9 +27,10 @@ func (f *Fleet) keepDocket(ctx context.Context) {
 		}
 	})
 	f.docket.Run(filing, func(view *docket.View) {
+		likelyCheats := docket.LikelyCheats(view.Open)
 		f.post(func() {
 			f.scheduler.Suspect(view.Accused)
-			f.scheduler.CountRivals(view.Rivals)
+			f.scheduler.PassOver(likelyCheats)
 		})
 	})
 }

@@ -296,8 +296,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 	if seg.halfIn() {
 		choices = moreChoices
 	}
-	slowChecks := 0
-	for i := 0; i < len(pool) && choices > 0; i++ {
+	slowChecks, suspectChecks := 0, 0
+	for i := 0; i < len(pool) && choices > 0 && suspectChecks < fewChoices; i++ {
 		k := i + s.dice.IntN(len(pool)-i)
 		pool[i], pool[k] = pool[k], pool[i]
 		w := pool[i]
@@ -310,7 +310,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		}
 		some := w.share(jobs, why, room(w))
 		used, added := w.lineShares(some)
-		score := s.score(w, seg, used, added) + float64(len(jobs)-len(some))
+		score := s.score(w, seg, used, added) + s.suspicion(w) + float64(len(jobs)-len(some))
 		switch handicap := s.handicap(w, jobs[0], why); {
 		case handicap > 0:
 			score += handicap
@@ -322,7 +322,10 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			}
 			score += slowHandicap
 		case why == purposeCheck && len(some) == len(jobs) && !slices.ContainsFunc(w.attempts, (*attempt).lags):
-			return w, some
+			if s.suspicion(w) == 0 {
+				return w, some
+			}
+			suspectChecks++
 		default:
 			choices--
 		}
@@ -335,9 +338,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 
 // handicap is what a worker's engine, record or price adds to its score. It is 0 if there is nothing against it.
 func (s *Scheduler) handicap(w *Worker, j *job, why purpose) float64 {
-	switch excess := s.excessRivals(w); {
-	case excess > 0:
-		return 2 + float64(excess)
+	switch {
 	case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 		return 2 // Only a referee on its engine can convict it.
 	case w.onTrial() && (why != purposeCheck || s.hedging(j)):

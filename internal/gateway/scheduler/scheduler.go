@@ -95,6 +95,7 @@ type Scheduler struct {
 	workers, referees []*Worker          // those that are linked
 	operators         map[string]float64 // the score of failures of each that has any
 	engines           map[string]int     // how many of them use each
+	likelyCheats      map[proof.Key]int
 	// noRoomFor is a cost that no worker has room for, until one's room grows. It is 0 if none is known.
 	noRoomFor work.CPU
 
@@ -114,7 +115,6 @@ type Scheduler struct {
 
 	planner
 	caps
-	rivals rivalCounts
 
 	// RecallMemory is set, if at all, before the first event.
 	RecallMemory RecallMemory
@@ -208,7 +208,6 @@ func (s *Scheduler) sweep() {
 	s.recall()
 	s.payroll.coverDebts(s.recallable())
 	s.findUsualCapacity()
-	s.rivals.findTolerated(s.workers)
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()

@@ -346,7 +346,7 @@ func (s *Scheduler) stall(w *Worker) {
 
 func (s *Scheduler) ping(w *Worker) {
 	market := s.market
-	w.pingedAt, market.Unrefereed = s.now, len(s.referees) > 0 && !s.hasReferee(w.Engine)
+	w.pingedAt, market.Unrefereed = s.now, (len(s.referees) > 0 || s.checker.suspects(w)) && !s.hasReferee(w.Engine)
 	w.link.Queue(Send{Kind: work.KindPing, Head: &market})
 }
 

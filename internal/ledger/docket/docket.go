@@ -56,8 +56,6 @@ type View struct {
 	Open []Claim
 	// Accused holds their workers.
 	Accused map[proof.Key]bool
-	// Rivals counts, for each of those, the workers that its disputes are with. All that name none count as one.
-	Rivals map[proof.Key]int
 	// Doubted holds the outputs that nobody has checked, oldest first.
 	Doubted []Claim
 	failed  map[output]bool
@@ -189,19 +187,7 @@ func merge(records map[proof.Hash]record) *View {
 	for _, claims := range [][]Claim{v.Open, v.Doubted} {
 		slices.SortFunc(claims, func(a, b Claim) int { return a.FiledAt.Compare(b.FiledAt) })
 	}
-	v.Rivals = countRivals(v.Open)
 	return v
-}
-
-func countRivals(claims []Claim) map[proof.Key]int {
-	rivals, counted := map[proof.Key]int{}, map[pair]bool{}
-	for i := range claims {
-		if c := &claims[i]; !counted[c.pair()] {
-			counted[c.pair()] = true
-			rivals[c.Worker]++
-		}
-	}
-	return rivals
 }
 
 // poll keeps what a node last said while it is out of reach.

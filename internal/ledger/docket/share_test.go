@@ -2,7 +2,6 @@ package docket
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -157,16 +156,4 @@ func TestOfTwoWorkersThatFillTheDocketAndSwapPartsTheOldestDisputesAreKept(t *te
 	kept, err = file("wrong, and checked by the first cheat", first.Key())
 	require.False(t, kept, err)
 	require.True(t, s.Accused()[first.Key()] && s.Accused()[checker.Key()])
-}
-
-func TestAViewCountsEachWorkersRivalsOnceAndOnlyInOpenDisputes(t *testing.T) {
-	cheat, checker := identity.New(), identity.New()
-	records := map[proof.Hash]record{}
-	for i, d := range slices.Concat(flood(cheat, checker)[:6], flood(cheat, identity.New())[:1], flood(checker, identity.New())[:1]) {
-		if i == 7 {
-			d.Ruling = Cleared
-		}
-		records[proof.Hash{byte(i)}] = recordOf(d, time.Now())
-	}
-	require.Equal(t, map[proof.Key]int{cheat.Key(): 2, checker.Key(): 1}, merge(records).Rivals)
 }

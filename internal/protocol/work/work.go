@@ -115,7 +115,7 @@ func (m *Process) Fields(c *canon.Codec) {
 type Market struct {
 	// OnAir says that the gateway has segments in hand.
 	OnAir bool
-	// Unrefereed says that the worker's engine has no referee, while another that has workers does.
+	// Unrefereed says that the worker's engine has no referee, while another that has workers does, or the worker is accused.
 	Unrefereed bool
 	// TopCap is the highest rate that the accounts on air pay or, if none is, that any does. LowestRate is the cheapest worker's.
 	TopCap, LowestRate ticket.Rate

@@ -4,19 +4,19 @@
 
 **Cause.** Nothing but a verdict took work from a worker whose outputs were well-formed. Each job that it spoiled was disputed, and so left out.
 
-**Fix.** While its engine has no referee, a worker with more rivals in open disputes than others have gets only work for which they have no room. [Five other rules were tried](../../decisions/checks/no-referee.md).
+**Fix.** While its engine has no referee, a worker whose lies would explain the open disputes loses each draw that has another in it. [Six other rules were tried](../../decisions/checks/no-referee.md).
 
 One lab run of each build had 90 channels, three gateways, one cheat among 30 workers, and the only referee down for 44 s.
 
 | | Before | After |
 |---|---|---|
-| The cheat's last task | 42.5 s | 5.9 s, in the five seconds of the first loss |
+| The cheat's last task | 42.5 s | 6.0 s, in the five seconds of the first loss |
 | Incomplete segments, of 2,026 | 51 | 4 |
-| Gaps | 29 | 1 |
-| Work ratio | 1.37 | 1.06 |
+| Gaps | 29 | 3 |
+| Work ratio | 1.37 | 1.08 |
 
 In both, the cheat was convicted when the referee came back, and nobody else was.
 
-**Tests.** `TestWithNoRefereeACheatGetsNoWorkTenSecondsAfterItsCheckWhileOthersHaveRoom` and `TestRivalsCostNoSegmentAndPassOverNoMoreThanAThirdOfAFleet`.
+**Tests.** `TestWithNoRefereeACheatGetsNoWorkTenSecondsAfterItsCheckWhileOthersHaveRoom` and `TestLikelyCheatsAreNotTheCheckersOfOneThatLiesOften`.
 
-**Cost.** The honest workers that checked a cheat get little work too, until a referee is back. They keep their bonds and what they have earned. No format changes.
+**Cost.** A cheat's only checker looks just like it, and so gets little work too, until a referee is back. It keeps its bond and what it has earned. No format changes.

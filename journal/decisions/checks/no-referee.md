@@ -8,7 +8,7 @@ It was not harmless. A disputed rendition is not listed without a referee, so on
 
 ## The experiment
 
-[The patch](no-referee.patch), against `5f0e129a`, has the test and the rules that lost. It is the real scheduler on a simulated clock, with 30 workers and 180 channels for 90 s, on three seeds.
+[The patch](no-referee.patch), against `5f0e129a`, has the test and the rules that lost, but for the sixth, which is `53f5b153`. It is the real scheduler on a simulated clock, with 30 workers and 180 channels for 90 s, on three seeds.
 A cell has the cheats' tasks from 10 s after their first failed check, and the share of segments that were incomplete. On a damaged source, each honest run gives one of two outputs, and only other channels are counted.
 
 | Rule | One cheat | It lies until it fails once | Three colluders | One cheat, 300 channels | Four damaged sources | Two workers, one lie | Three workers, one lie |
@@ -18,7 +18,8 @@ A cell has the cheats' tasks from 10 s after their first failed check, and the s
 | A third operator votes, and the loser gets none | 0; 0.1% | 0; 0.1% | 0; 0.4% | 0; 0.1% | **87%** | 620; 2.8% | 0; 1.6% |
 | The two never check each other again | 1,751; 5.9% | 552; 0.1% | 5,514; 1.5% | 2,985; 6.2% | 0% | 309; **100%** | 465; **50%** |
 | The accused come last | 0; 0.1% | 0; 0.1% | 5,423; 18% | 3,120; 6.5% | 0% | 620; 2.8% | 622; 1.6% |
-| **Those with most rivals come last** | 0; 0.1% | 0; 0.1% | 0; 0.3% | 2,986; 6.2% | 0% | 620; 2.8% | 0; 1.6% |
+| Those with most rivals come last, up to a third of the fleet | 0; 0.1% | 0; 0.1% | 0; 0.3% | 2,986; 6.2% | 0% | 620; 2.8% | 0; 1.6% |
+| **Likely cheats lose each draw of three** | 0; 0.1% | 0; 0.1% | 1,838; 6.0% | 3,000; 6.2% | 0% | 620; 2.8% | 0; 1.6% |
 
 ## The choice
 
@@ -27,7 +28,7 @@ Only the second rule keeps the brief's promise in every column. With it, or with
 The last rule refuses no work to anybody, so it can cost no segment. Each open dispute names a rival. A cheat that goes on soon has many, and each of its checkers has one. The docket already brings them to every gateway.
 To treat all the accused alike fails once the cheats have had enough checkers that some accused worker must be used. It is then as often a cheat, which makes more accused.
 
-At most a third of a gateway's workers are passed over, and none of a tie that would exceed that. Otherwise a tenant could give all honest workers rivals, and its own would get both copies of every job.
+The sixth rule was taken first, and [let a ring check all its own jobs](../../bugs/checks/passing-over-hands-a-ring-every-job.md). The last does worse against three colluders, probably since the checks of all their rivals fill this fleet. Wrong video is worse than missing video, so it was taken.
 
 ## What failed
 
@@ -35,5 +36,5 @@ In the fleet with 300 channels, the checks of the accused use up all spare room,
 
 ## What stays
 
-A cheat still gets work if no other worker has room, if the gateway has under three workers, or if a third of them have as many rivals as it has.
+A cheat still gets work if no other worker has room, if the gateway has under three workers, if three likely cheats are drawn together, or while others explain all its disputes.
 `TestACheatGetsNoWorkTenSecondsAfterItsCheckThoughNoRefereeIsThere` has three workers that are all needed, and keeps its mark.

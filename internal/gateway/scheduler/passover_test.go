@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/deadlines"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,13 +32,13 @@ func (w *world) loseReferee() *unheardDocket {
 			return
 		}
 		told = len(d.pairs)
-		accused, rivals := map[proof.Key]bool{}, map[proof.Key]int{}
+		accused, open := map[proof.Key]bool{}, []docket.Claim(nil)
 		for pair := range d.pairs {
 			accused[pair[0]] = true
-			rivals[pair[0]]++
+			open = append(open, docket.Claim{Receipt: proof.Receipt{Worker: pair[0]}, Rival: pair[1]})
 		}
 		w.Suspect(accused)
-		w.CountRivals(rivals)
+		w.PassOver(docket.LikelyCheats(open))
 	}
 	return d
 }
@@ -66,22 +69,45 @@ func TestWithNoRefereeACheatGetsNoWorkTenSecondsAfterItsCheckWhileOthersHaveRoom
 	}
 }
 
-func TestRivalsCostNoSegmentAndPassOverNoMoreThanAThirdOfAFleet(t *testing.T) {
-	w := warm(t, 6)
+// A ring has made all twelve honest workers look like cheats. Many more are linked that no account can pay.
+func TestPassingOverCostsNoSegmentAndHandsNoRingEveryCheck(t *testing.T) {
+	w := warm(t, 14)
+	honest, ring := w.fleet[:12], w.fleet[12:14]
 	w.Disconnect(w.referees[0])
-	rivals := map[proof.Key]int{}
-	for i, f := range w.fleet[:5] {
-		rivals[f.Key] = 9 - i
+	for range 30 {
+		w.join(Member{Operator: "dear", Rate: ticket.DefaultRateCap + 1}, false)
 	}
-	w.CountRivals(rivals)
-	requireComplete(t, w.load(12, 20*time.Second)...)
-	for i, f := range w.fleet[:6] {
-		require.Equal(t, i >= 2, len(f.history) > 0, "worker %d", i)
+	likely := map[proof.Key]int{}
+	for _, f := range honest {
+		likely[f.Key] = 1
 	}
-	requireComplete(t, w.load(60, 10*time.Second)...)
+	w.PassOver(likely)
+	all := w.offer(6, 2*time.Minute, func(channel int, _ ...func(*outcome)) *outcome {
+		return w.stream(channel, func(o *outcome) { o.CheckPercent = 100 })
+	})
+	w.run(segmentTime + deadlines.Gap)
+	requireComplete(t, all...)
+	var held, heldTwice float64
+	for _, o := range all {
+		inRing := func(i int) bool {
+			return o.history[i].worker == ring[0].Worker || o.history[i].worker == ring[1].Worker
+		}
+		if inRing(0) {
+			if held++; inRing(1) {
+				heldTwice++
+			}
+		}
+	}
+	require.Less(t, heldTwice/held, 1.0/3, "a plain draw gives 1 in 13, and the best of three 3 in 13")
+}
 
-	w.join(Member{}, true)
-	w.fleet[0].history = nil
-	w.load(12, 20*time.Second)
-	require.NotZero(t, len(w.fleet[0].history), "a referee soon says who lied") //nolint:testifylint // As above.
+func TestAnAccusedWorkerIsToldThatNoRefereeIsThere(t *testing.T) {
+	w := newWorld(2, 0)
+	w.Suspect(map[proof.Key]bool{w.fleet[0].Key: true})
+	for i, f := range w.fleet {
+		line := &heldLine{fakeWorker: f}
+		f.link = line
+		w.ping(f.Worker)
+		require.Equal(t, i == 0, line.held[0].Head.(*work.Market).Unrefereed)
+	}
 }

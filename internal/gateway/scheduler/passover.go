@@ -1,0 +1,18 @@
+package scheduler
+
+import "github.com/tombola-live/tombola/proof"
+
+// With no referee nobody is banned, and each job that a cheat spoils is a rendition lost. So a likely cheat loses each draw that has
+// another worker in it. It still takes its place in the draw, or a ring could have all honest workers passed over, and check its own jobs.
+// See journal/decisions/checks/no-referee.md.
+
+// PassOver takes the workers whose lies would explain the open disputes, and how many rivals each has. The map is never changed.
+func (s *Scheduler) PassOver(likelyCheats map[proof.Key]int) { s.likelyCheats = likelyCheats }
+
+// suspicion is what that adds to a worker's score. It is more than any handicap.
+func (s *Scheduler) suspicion(w *Worker) float64 {
+	if rivals := s.likelyCheats[w.Key]; rivals > 0 && !s.hasReferee(w.Engine) {
+		return 2 + float64(rivals)
+	}
+	return 0
+}
