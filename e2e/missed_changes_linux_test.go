@@ -161,3 +161,11 @@ func TestAGatewayThatSleptThroughNoChangeServesInTheOutageThatFollows(t *testing
 	n.Gateways[0].Resume()
 	require.Equal(t, "200", status())
 }
+
+func TestAStreamKeyThatACutOffGatewayHasNotReadIsNotCalledWrong(t *testing.T) {
+	t.Parallel()
+	n, relay := startWithCuttableGateway(t, transport.CallProtocol)
+	relay.cut.Store(true)
+	defer relay.cut.Store(false)
+	require.ErrorContains(t, uploadClip(bounded(t), n.Gateways[0], n.createChannel("news").StreamKey, 0), "503")
+}

@@ -52,12 +52,11 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 	if err := p.Peers.WhyUnfit(name); err != nil && r.Protocol == ingest.ProtocolHTTP && opens() {
 		return "", err
 	}
-	if !opens() || p.Registry.Suspended(name) {
-		// The channel, its key or its resumption may be moments old.
-		p.Registry.Refresh(ctx)
-	}
+	refuses := func() bool { return !opens() || p.Registry.Suspended(name) }
+	// The channel, its key or its resumption may be moments old, so only a later read can refuse for good.
+	unconfirmed := refuses() && !p.Registry.Confirm(ctx)
 	switch {
-	case !p.Registry.Knows(name) && (!opens() || p.Registry.Suspended(name)):
+	case (unconfirmed || !p.Registry.Knows(name)) && refuses():
 		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
 		return "", errOutOfTouch
 	case !opens():
@@ -73,9 +72,9 @@ func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, err
 // Passphrase implements ingest.Pipeline.
 func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
 	defer p.Registry.Want(channel)()
-	p.Registry.Refresh(ctx) // The channel or its key may be moments old.
+	confirmed := p.Registry.Confirm(ctx) // The channel or its key may be moments old.
 	switch c := p.Registry.Channel(channel); {
-	case !p.Registry.Knows(channel):
+	case !confirmed || !p.Registry.Knows(channel):
 		return "", errOutOfTouch
 	case c == nil:
 		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
