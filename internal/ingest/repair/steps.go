@@ -209,14 +209,14 @@ func (t *track) outruns() bool {
 // likelyStray reports whether a step that there is no time to prove is taken for a stray. If it is none, the next frame shows it again.
 // Believing a stray would use up the time of the frames to come.
 func (t *track) likelyStray(h haste) bool {
-	switch {
+	switch last := len(t.held) - 1; {
 	case t.guessed:
-		return false
+		return h == fileEnd && last > 0 && t.at(last) == t.at(0) // They have stood still through all of another file.
 	case h != fileEnd:
 		return t.nextMessage(0) == len(t.held) && (t.breaks() || t.isAudio && t.pause() == 0 && t.passesOther(0))
 	case t.pause() > 0:
 		return false
-	case t.at(len(t.held)-1) == t.last: // They stand still.
+	case t.at(last) == t.last: // They stand still.
 		return true
 	}
 	announced := t.at(0) <= t.lastShown()

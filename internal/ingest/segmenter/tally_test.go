@@ -149,31 +149,46 @@ func TestSoundThatComesTooLateLeavesBFramesInOrder(t *testing.T) {
 	})
 }
 
+// standingStill returns a trial whose timestamps stand still from a time on, for so many ms.
+func (f film) standingStill(from, length int64) *trial {
+	r := f.trial(1, 0)
+	for i, in := range r.inputs {
+		if since := int64(in.DTS) - filmStart - from*milli; since > 0 && since < length*milli {
+			r.inputs[i].move(-since)
+		}
+	}
+	return r
+}
+
+func (r *trial) requireUploadsAreNotBunched(t require.TestingT) {
+	uploaded := upload(t, r.inputs)
+	uploaded.requireShownInOrder()
+	pictures, _ := uploaded.played()
+	for n := 3; n < len(r.frames); n++ { // The first frame that slips raises no doubt, and its B-frames go with it.
+		if before, shown := pictures[n-3][0], pictures[n][0]; before.timeline == shown.timeline && shown.at.Sub(before.at) < 4*milli {
+			require.Failf(t, "uploaded pictures are bunched", "at %d", n)
+		}
+	}
+}
+
 func TestTimestampsThatStandStillForAWhileAreSpreadOut(t *testing.T) {
 	t.Parallel()
 	all := closedFilms(t)
 	rapid.Check(t, func(t *rapid.T) {
-		r := rapid.SampledFrom(all).Draw(t, "film").trial(1, 0)
-		from, length := filmStart+rapid.Int64Range(2000, 9000).Draw(t, "from")*milli, rapid.Int64Range(100, 1600).Draw(t, "length")*milli
-		for i, in := range r.inputs {
-			if since := int64(in.DTS) - from; since > 0 && since < length {
-				r.inputs[i].move(-since)
-			}
-		}
+		r := rapid.SampledFrom(all).Draw(t, "film").standingStill(rapid.Int64Range(2000, 9000).Draw(t, "from"), rapid.Int64Range(100, 1600).Draw(t, "length"))
 		r.within = 100 * milli // Each track may be a frame off without doubt.
 		v := r.play(t, drawPace(t))
 		v.requireShownInOrder()
 		require.Zero(t, v.discontinuities)
-
-		uploaded := upload(t, r.inputs)
-		uploaded.requireShownInOrder()
-		pictures, _ := uploaded.played()
-		for n := 3; n < len(r.frames); n++ { // The first frame that slips raises no doubt, and its B-frames go with it.
-			if before, shown := pictures[n-3][0], pictures[n][0]; before.timeline == shown.timeline && shown.at.Sub(before.at) < 4*milli {
-				t.Fatalf("uploaded pictures are bunched at %d", n)
-			}
-		}
+		r.requireUploadsAreNotBunched(t)
 	})
+}
+
+func TestTimestampsThatStandStillThroughAWholeUploadAreSpreadOut(t *testing.T) {
+	t.Parallel()
+	film := shoot(t, 30, x264+"keyint=45:bframes=0")
+	film.standingStill(4367, 1600).requireUploadsAreNotBunched(t)
+	film.standingStill(5891, 1589).requireUploadsAreNotBunched(t)
 }
 
 func TestAStreamWhoseSoundEndsFirstHasSilenceToItsEnd(t *testing.T) {
