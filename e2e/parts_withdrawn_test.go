@@ -170,7 +170,8 @@ func TestTheRightPartsOfAWrongWholeAreServedAgain(t *testing.T) {
 	require.NoError(t, err)
 	ledger := client.New(n.Network, referee)
 	defer ledger.Close()
-	_, err = ledger.Convict(bounded(t), n.verdictBy(referee, whole).Request())
+	// This names no part, like a gateway's withdrawal. A conviction would fail whenever a spot check has made the listed output.
+	_, err = ledger.WithdrawOutput(bounded(t), &v1.WithdrawOutputRequest{Receipt: canon.Marshal(&whole)})
 	require.NoError(t, err)
 	v.awaitGone(whole, "012345 whole")
 	n.restartRefereeWithVerdicts(evidence, whole)
