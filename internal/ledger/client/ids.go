@@ -3,9 +3,6 @@ package client
 import (
 	"context"
 	"crypto/rand"
-	"fmt"
-	"strings"
-	"unicode"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -20,10 +17,6 @@ func fillRequestID(next connect.UnaryFunc) connect.UnaryFunc {
 			proto.Message
 			GetRequestId() string
 		})
-		if ok && hasUnseenCharacters(r.GetRequestId()) {
-			const text = "the id %q has a character that does not show, such as a line end or a byte order mark; take that out"
-			return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(text, r.GetRequestId()))
-		}
 		if ok && r.GetRequestId() == "" {
 			message := r.ProtoReflect()
 			field := message.Descriptor().Fields().ByName("request_id")
@@ -33,9 +26,4 @@ func fillRequestID(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return next(ctx, request)
 	}
-}
-
-// hasUnseenCharacters reports whether an id may look like another. A repeat under it would move money again.
-func hasUnseenCharacters(id string) bool {
-	return id != strings.TrimSpace(id) || strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) })
 }

@@ -94,9 +94,10 @@ func (s *state) updateFund(caller *moneyv1.Caller, r *pb.UpdateFundRequest) (*pb
 	})
 }
 
+const reviewed direction = "review of "
+
 // reviewOnce runs a review unless any admin has made it. Before version 7 its id was kept only among the caller's own.
 func (s *state) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
-	const reviewed direction = "review of "
 	return s.once(caller, record, r, func() error {
 		if s.since(version7) {
 			return s.transfer(caller, reviewed, record, r, review)

@@ -15,7 +15,7 @@ import (
 func (m *Machine) Permit(cmd *moneyv1.Command) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return m.permit(cmd)
+	return cmp.Or(m.permit(cmd), m.checkIDShows(cmd))
 }
 
 // An access says whether the admin may do what a record's owner may.

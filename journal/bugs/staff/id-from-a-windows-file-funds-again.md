@@ -4,9 +4,10 @@
 
 **Cause.** Ids are compared as bytes, and any were allowed.
 
-**Fix.** The ledger's client, which the commands and the API use, refuses an id with a character that does not print, or a space at either end, and shows it quoted.
-To trim it would fund again what such a script had funded under the last release. The first try was a rule of the ledger, but a restore would then have refused to carry over an old withdrawal with such an id.
+**Fix.** A ledger node refuses a new id with a character that does not print, or a space at either end, and shows it quoted.
+To trim it would fund again what such a script had funded under the last release. The first try was a rule of the ledger, but a restore would then have refused to carry over an old withdrawal with such an id. So it is checked only before the log.
+The second try was in the client, and a tester broke it. It also refused the repeat of a funding that the last release had taken under such an id, and whoever cleaned the id, as told, funded it again. Only the ledger knows which ids are new.
 
-**Test.** `TestAnIDThatOnlyLooksLikeAnotherIsNotSent`.
+**Tests.** `TestANewIDThatOnlyLooksLikeAnotherIsRefused` and `TestATransferThatWasMadeUnderSuchAnIDCanBeRepeated`.
 
-**Cost.** Such a script now fails until its file is cleaned.
+**Cost.** Such a script's new lines fail until they are cleaned. Its old ones must keep their ids, of which the ledger has only hashes.

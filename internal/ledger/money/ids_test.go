@@ -1,0 +1,32 @@
+package money_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+func fundingOf(id string) *pb.FundAccountRequest {
+	return &pb.FundAccountRequest{RequestId: id, Account: "acme", Deposit: 1000}
+}
+
+// A list of invoices that was saved on Windows gives such ids, and each would fund its invoice again.
+func TestANewIDThatOnlyLooksLikeAnotherIsRefused(t *testing.T) {
+	const id = "facture é 17"
+	w := newWorld(t, shortRules())
+	require.NoError(t, w.m.Permit(command(admin, fundingOf(id))))
+	for _, alike := range []string{id + "\r", "\ufeff" + id, id + " ", "facture é\u00a017"} {
+		require.ErrorContains(t, w.m.Permit(command(admin, fundingOf(alike))), "does not show", "%q", alike)
+	}
+}
+
+func TestATransferThatWasMadeUnderSuchAnIDCanBeRepeated(t *testing.T) {
+	w, old := newWorld(t, shortRules()), fundingOf("invoice-1\r")
+	w.must(admin, old)
+	funded := w.account("acme").Funded
+	require.NoError(t, w.m.Permit(command(admin, old)))
+	w.must(admin, old)
+	require.Equal(t, funded, w.account("acme").Funded)
+}
