@@ -11,4 +11,3 @@ faults:
 targets:
   allowances.result_lost.share: {max: 0.05}
   allowances.void_not_filed.cases: {max: 0}
-  allowances.bought_unheard.share: {max: 0.05}

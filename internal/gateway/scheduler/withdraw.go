@@ -1,30 +1,22 @@
 package scheduler
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/tombola-live/tombola/internal/deadlines"
-)
-
-// refereeWait leaves another gateway the time to make and check a segment that no referee has taken up.
-const refereeWait = deadlines.Gap / 2
-
-// Withdraw abandons a segment that is still without any output, unless it is left to a referee, and reports whether it did.
+// Withdraw abandons a segment that is still without any output, and reports whether it did.
+// One that an unheard worker may have made would then be bought twice, so it goes to a referee if there is one.
 func (s *Scheduler) Withdraw(seg *Segment) bool {
-	if seg.stage >= done || slices.ContainsFunc(seg.jobs, func(j *job) bool { return j.accepted != nil }) || s.leavesToReferee(seg) {
+	if seg.stage >= done || slices.ContainsFunc(seg.jobs, func(j *job) bool { return j.accepted != nil }) {
 		return false
 	}
-	s.Abandon(seg)
-	return true
-}
-
-// leavesToReferee reports whether an unheard worker may have made a segment, and a referee can save it from being bought twice.
-func (s *Scheduler) leavesToReferee(seg *Segment) bool {
-	if !slices.ContainsFunc(seg.history, func(a *attempt) bool { return !a.worker.Referee && len(a.chunks) > 0 && a.hasAll() }) {
-		return false
+	mayBeMade := slices.ContainsFunc(seg.history, func(a *attempt) bool { return !a.worker.Referee && len(a.chunks) > 0 && a.hasAll() })
+	hasReferee := slices.ContainsFunc(seg.jobs, func(j *job) bool { return !j.closed() && j.refereeFailures == 0 && s.hasReferee(j.engine) })
+	if !mayBeMade || !hasReferee {
+		s.Abandon(seg)
+		return true
 	}
-	if seg.age(s.now) < refereeWait {
-		return slices.ContainsFunc(seg.jobs, func(j *job) bool { return s.hasReferee(j.engine) })
+	for _, j := range seg.jobs {
+		j.spot = true
 	}
-	return slices.ContainsFunc(seg.attempts, func(a *attempt) bool { return a.worker.Referee && a.lag == keepingUp })
+	s.advance(seg)
+	return false
 }

@@ -15,7 +15,7 @@ func (w *world) loseWorkers() {
 }
 
 func TestASegmentThatAnUnheardWorkerMayHaveMadeIsLeftToAReferee(t *testing.T) {
-	w := warm(t, 3)
+	w := warm(t, 1)
 	o := w.whole(0)
 	w.loseWorkers()
 	for !o.done {
@@ -33,21 +33,12 @@ func TestASegmentThatNoWorkerCanHaveMadeIsHandedBackAtOnce(t *testing.T) {
 	require.True(t, w.Withdraw(o.Segment))
 }
 
-func TestASegmentThatNoRefereeMakesIsHandedBackInTime(t *testing.T) {
-	for name, c := range map[string]struct {
-		referee func(*fakeWorker)
-		by      time.Duration
-	}{
-		"it is unheard too": {func(f *fakeWorker) { f.frozen = true }, time.Second},
-		"it has no room":    {func(f *fakeWorker) { f.heldByOthers = f.capacity }, 3 * time.Second},
-	} {
-		w := warm(t, 3)
-		o := w.whole(0)
-		w.loseWorkers()
-		for _, f := range w.fleet {
-			c.referee(f)
-		}
-		w.run(c.by)
-		require.True(t, w.Withdraw(o.Segment), name)
+func TestASegmentIsHandedBackIfNoRefereeIsHeardEither(t *testing.T) {
+	w := warm(t, 3)
+	o := w.whole(0)
+	for _, f := range w.fleet {
+		f.frozen = true
 	}
+	w.run(time.Second)
+	require.True(t, w.Withdraw(o.Segment))
 }

@@ -74,16 +74,6 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			task.Gateway = 1
 			w.fault("pause", "gateway-1", 0, 415*ms)
 		},
-		boughtUnheard: func(w *world) {
-			task, _ := w.work(other, 420*ms, w.right)
-			task.Gateway = 1
-			w.cut(20*ms, 415*ms, "gateway-1", "honest", "other")
-		},
-		boughtInSilence: func(w *world) {
-			task, _ := w.work(other, 420*ms, w.right)
-			task.Gateway = 1
-			w.silence(0, 400*ms)
-		},
 		voidNotFiled:     func(w *world) { w.unpaidWinner(); w.cut(0, 20*sec, "gateway-1", "ledger-1") },
 		closedAfterFault: func(w *world) { w.stream(); w.closeEarly(); w.fault("pause", "gateway-1", -1900*ms, -700*ms) },
 		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },

@@ -27,11 +27,13 @@ type debt struct {
 	void, stands bool
 	doubted      bool
 	settled      bool
+	// earned is its first ticket, as that was before it was settled.
+	earned issued
 }
 
 type debts struct {
-	// arrears is what each account had yet to pay at the last inspection.
-	arrears map[string]uint64
+	// arrears had yet to be paid at the last inspection. One whose book is open names no worker.
+	arrears []debtKey
 	// paid has the keys of all payments that may be for debts.
 	paid     map[debtKey]bool
 	results  []*debt
@@ -43,15 +45,36 @@ func debtKeyOf(b *tombolav1.Book) debtKey {
 	return debtKey{b.GetAccount(), string(b.GetRun()), string(b.GetPayment().GetWorker()), b.GetPrize()}
 }
 
+// isFor reports whether arrears or a payment could be for a debt.
+func (k debtKey) isFor(debt debtKey) bool {
+	k.worker = cmp.Or(k.worker, debt.worker)
+	return k == debt
+}
+
+func listedArrears(ledger *tombolav1.InspectResponse) (keys []debtKey) {
+	for _, unpaid := range ledger.Arrears {
+		for _, order := range unpaid.Orders {
+			keys = append(keys, debtKey{order.Account, string(unpaid.Run), string(order.EarnedBy), order.Least})
+		}
+	}
+	return keys
+}
+
 // checkArrears holds an inspection's arrears against its balances.
 func (a *audit) checkArrears(e *record.Inspection) {
 	var total uint64
-	a.debts.arrears = map[string]uint64{}
+	a.debts.arrears = listedArrears(e.Ledger)
+	listed := map[string]uint64{}
+	for _, key := range a.debts.arrears {
+		listed[key.account] += key.price
+	}
 	for _, c := range e.Ledger.Accounts {
-		if c.Arrears == 0 {
+		if c.Arrears+listed[c.Name] == 0 {
 			continue
 		}
-		a.debts.arrears[c.Name], total = c.Arrears, total+c.Arrears
+		if total += c.Arrears; a.breaks(arrearsPaid, c.Arrears != listed[c.Name]) {
+			a.report(arrearsPaid, "at %s, %s has arrears of %d, but its unpaid orders cost %d", at(e.Received), c.Name, c.Arrears, listed[c.Name])
+		}
 		if a.breaks(arrearsPaid, c.Frozen == 0 && c.Deposit+c.Reserve >= c.Arrears) {
 			a.report(arrearsPaid, "at %s, %s has arrears of %d, and %d to pay them with", at(e.Received), c.Name, c.Arrears, c.Deposit+c.Reserve)
 		}
@@ -61,7 +84,7 @@ func (a *audit) checkArrears(e *record.Inspection) {
 	}
 	for _, b := range e.Ledger.Books {
 		if b.ForArrears && b.State == tombolav1.Book_STATE_ESCROWED {
-			a.debts.arrears[b.Account] += b.Prize
+			a.debts.arrears = append(a.debts.arrears, debtKeyOf(b))
 		} else if b.Payment != nil && b.Payment.Offset == 0 {
 			a.debts.paid[debtKeyOf(b)] = true
 		}
@@ -77,7 +100,7 @@ func (c *channel) noteDebt(s *slot, r *attempt) {
 	if r.extra != nil {
 		key.price += uint64(r.extra.Slice.Size)
 	}
-	if !c.debts.paid[key] && c.debts.arrears[key.account] == 0 {
+	if !c.debts.paid[key] && !slices.ContainsFunc(c.debts.arrears, func(owed debtKey) bool { return owed.isFor(key) }) {
 		return
 	}
 	if mayBeLate := r.cancelled != record.Never || c.linkEnd(r) <= r.reply.At+taskLife || c.mayBeLost(r); mayBeLate {
@@ -121,9 +144,9 @@ func (a *audit) checkDebts() {
 		}
 	}
 	external := a.run.ExternalAccounts()
-	for account, arrears := range a.debts.arrears {
-		if possible := matchArrears(open, account, arrears); !a.sampled() && !external[account] && a.breaks(arrearsEarned, possible < arrears) {
-			a.report(arrearsEarned, "%s has arrears of %d, but its late results with no ticket cost only %d", account, arrears, possible)
+	for _, key := range a.debts.arrears {
+		if d := settleOne(open, key, func(*debt) bool { return true }); !a.sampled() && !external[key.account] && a.breaks(arrearsEarned, d == nil) {
+			a.report(arrearsEarned, "%s owes %.4x %d as arrears, but no such late result was unpaid", key.account, key.worker, key.price)
 		}
 	}
 	for _, b := range a.debts.books {
@@ -144,33 +167,41 @@ func (d *debt) claim() (claim int) {
 
 func (b *book) matchDebt(open []*debt) {
 	key := debtKeyOf(b.last)
-	i := slices.IndexFunc(open, func(d *debt) bool { return !d.settled && d.debtKey == key })
-	if i >= 0 {
-		b.paysFor = new(*open[i].tickets[0])
-		open[i].settle()
+	d := settleOne(open, key, b.fitsCharge)
+	if d != nil {
+		b.paysFor = &d.earned
 	}
-	if b.last.ForArrears && !b.sampled() && b.breaks(arrearsEarned, i < 0) {
+	if b.last.ForArrears && !b.sampled() && b.breaks(arrearsEarned, d == nil) {
 		b.report(arrearsEarned, "%s paid %.4x %d as arrears of %s, but no such late result was unpaid", b, key.worker, key.price, key.account)
 	}
 }
 
-// matchArrears settles as many of an account's debts as its arrears cover, and returns the price of all that were open.
-func matchArrears(open []*debt, account string, arrears uint64) (possible uint64) {
+// fitsCharge reports whether the book's charge is right for a debt's job.
+func (b *book) fitsCharge(d *debt) bool {
+	use := b.uses[withoutTicketBits(d.tickets[0].TaskKey)]
+	if b.last.Charge == tombolav1.Book_CHARGE_CHARGED {
+		return use != networksWaste
+	}
+	return use != listedJob
+}
+
+// settleOne returns the open debt with the highest claim to a payment or arrears, or nil.
+// Unless only one has a void ticket, the record does not tell them apart, so it takes one that fits.
+func settleOne(open []*debt, key debtKey, fits func(*debt) bool) (best *debt) {
 	for _, d := range open {
-		if d.settled || d.account != account {
-			continue
-		}
-		if possible += d.price; d.price <= arrears {
-			arrears -= d.price
-			d.settle()
+		if !d.settled && key.isFor(d.debtKey) && (best == nil || d.void == best.void && fits(d) && !fits(best)) {
+			best = d
 		}
 	}
-	return possible
+	if best != nil {
+		best.settle()
+	}
+	return best
 }
 
 // settle has the result's own tickets judged as ones that were replaced.
 func (d *debt) settle() {
-	d.settled = true
+	d.settled, d.earned = true, *d.tickets[0]
 	for _, t := range d.tickets {
 		t.delivered, t.declined = false, &record.Acknowledgement{TaskKey: t.TaskKey, At: d.voidBy}
 	}

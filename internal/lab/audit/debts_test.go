@@ -3,7 +3,10 @@ package audit
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
 // owe makes the first result a late one whose ticket is void. The ledger has paid its worker so many whole books, and has these arrears.
@@ -20,6 +23,10 @@ func (w *world) owe(books, arrears uint64) {
 	}
 	w.ledger.Accounts = []*tombolav1.Account{{Name: "acme", Funded: deposit, Paid: books * prize, Withdrawn: deposit - books*prize, Arrears: arrears}}
 	w.ledger.Operators, w.ledger.Fund = []*tombolav1.Operator{{Balance: books * prize}}, &tombolav1.Fund{Arrears: arrears}
+	if w.ledger.Arrears = nil; arrears > 0 {
+		order := &tombolav1.BuyBooksRequest_Order{Account: "acme", Least: arrears, EarnedBy: w.run.Workers[honest].Key[:]}
+		w.ledger.Arrears = []*tombolav1.BuyBooksRequest{{Run: w.book.Run, Orders: []*tombolav1.BuyBooksRequest_Order{order}}}
+	}
 }
 
 func TestArrears(t *testing.T) {
@@ -28,9 +35,19 @@ func TestArrears(t *testing.T) {
 			w.owe(0, 0)
 			return func() { w.owe(0, prize) }
 		}},
-		{"too little is owed", []rule{earnedStands, earnedPaid}, func(w *world) mend {
+		{"too little is owed", []rule{earnedStands, earnedPaid, arrearsEarned}, func(w *world) mend {
 			w.owe(0, prize-1)
 			return func() { w.owe(1, 0) }
+		}},
+		{"it is owed to another worker", []rule{earnedStands, earnedPaid, arrearsEarned}, func(w *world) mend {
+			w.owe(0, prize)
+			w.ledger.Arrears[0].Orders[0].EarnedBy = w.run.Workers[other].Key[:]
+			return func() { w.owe(0, prize) }
+		}},
+		{"the account shows more than its orders", []rule{arrearsPaid}, func(w *world) mend {
+			w.owe(0, prize+1)
+			w.ledger.Arrears[0].Orders[0].Least = prize
+			return func() { w.owe(0, prize) }
 		}},
 		{"it is paid, and owed too", []rule{arrearsEarned}, func(w *world) mend {
 			w.owe(1, prize)
@@ -57,4 +74,13 @@ func TestArrears(t *testing.T) {
 			return func() { w.owe(0, prize) }
 		}},
 	})
+}
+
+func TestAPaymentIsMatchedWithAResultThatFitsItsChargeUnlessAnothersTicketIsVoid(t *testing.T) {
+	listed, wasted := new(debt), &debt{doubted: true}
+	refunded := func(d *debt) bool { return d == wasted }
+	listed.tickets, wasted.tickets = []*issued{{Task: new(record.Task)}}, []*issued{{Task: new(record.Task)}}
+	require.Same(t, wasted, settleOne([]*debt{listed, wasted}, debtKey{}, refunded))
+	listed.void, wasted.settled = true, false
+	require.Same(t, listed, settleOne([]*debt{listed, wasted}, debtKey{}, refunded))
 }

@@ -262,11 +262,11 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 			w.failPush(0, 700*ms)
 			return func() { w.cut(600*ms, 5*sec, "gateway-1", "ledger-2") }
 		}},
-		{"two gateways buy it, though the first was only slow, and silent for a moment", []rule{boughtOnce}, func(w *world) mend {
+		{"two gateways buy it, though the first was only slow and silent, and had no fault", []rule{boughtOnce}, func(w *world) mend {
 			task, _ := w.work(other, 420*ms, w.right)
 			task.Gateway = 1
 			w.segment.Answered = sec
-			w.silence(150*ms, 400*ms)
+			w.silence(0, 400*ms)
 			return func() { w.fault("pause", "gateway-1", 0, 400*ms) }
 		}},
 		{"a checked job is bought a third time, unless the check was lost", []rule{boughtOnce}, func(w *world) mend {

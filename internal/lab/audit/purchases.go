@@ -2,7 +2,6 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
@@ -66,7 +65,11 @@ func (c *channel) endedAbout(r *attempt, t record.Time) bool {
 func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowance {
 	own := slices.DeleteFunc(slices.Clone(earlier), func(o *attempt) bool { return !c.sameIncarnation(o, r) })
 	if len(own) == 0 {
-		return c.whyBoughtElsewhere(s, earlier[0], r)
+		// Of two that overlap, either may be the one that was left.
+		if first := earlier[0]; c.mayHaveFailed(s, first, r.At) || !c.before(first.reply.At, r.At) && c.mayHaveFailed(s, r, r.At) {
+			return boughtElsewhere
+		}
+		return none
 	}
 	// A result that was on its way, or whose attempt had been taken away, was of no use when r was sent.
 	own = slices.DeleteFunc(own, func(o *attempt) bool { return o.cancelled != record.Never || c.mayBeLost(o) })
@@ -82,37 +85,6 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 		return none
 	}
 	return boughtAsCheck
-}
-
-// whyBoughtElsewhere explains an attempt whose output another gateway, or another run of its own, had bought first.
-func (c *channel) whyBoughtElsewhere(s *slot, first, r *attempt) allowance {
-	overlap := !c.before(first.reply.At, r.At) // Either may then be the one that was left.
-	switch {
-	case c.mayHaveFailed(s, first, r.At), overlap && c.mayHaveFailed(s, r, r.At):
-		return boughtElsewhere
-	case c.lostEveryWorker(first, r.At):
-		return boughtUnheard
-	case c.fellSilent(s, first, r.At):
-		return boughtInSilence
-	}
-	return none
-}
-
-// takeoverSilence is the least for which a gateway must be silent to lose a position.
-const takeoverSilence = 300 * time.Millisecond
-
-// fellSilent reports whether a sender found an attempt's gateway silent at the segment's end, early enough for that to have lost the position by a time.
-func (c *channel) fellSilent(s *slot, r *attempt, by record.Time) bool {
-	return len(s.segments) > 0 && slices.ContainsFunc(s.silences, func(try *record.PushAttempt) bool {
-		return try.Gateway == r.Gateway && !c.before(try.Received, s.lastDue()) && !c.before(by, max(try.Received, try.Sent+takeoverSilence))
-	})
-}
-
-// lostEveryWorker reports whether an attempt's gateway was cut from all workers between its start and a time.
-func (c *channel) lostEveryWorker(r *attempt, by record.Time) bool {
-	return !slices.ContainsFunc(c.run.Workers, func(w record.Worker) bool {
-		return !w.Referee && !c.during(cuts(c.run.Cuts, c.run.Gateways[r.Gateway], w.Name), r.At, by)
-	})
 }
 
 // wantedAt is the last time at which an attempt's gateway surely wanted its result. A gateway cancels

@@ -187,5 +187,3 @@ cpus:
 # The key is a field of the report, such as wait_ms.p999. The value has min, max or below.
 # With channels (a group), from_s or until_s, it covers only those segments. With field, the key is just a name.
 targets:
-  allowances.bought_unheard.share: {max: 0}
-  allowances.bought_in_silence.share: {max: 0}

@@ -10,9 +10,9 @@
 A tenant could bring this about only by running every worker of that gateway, and the fund's limits on refunds still hold.
 
 **A first fix was taken out.** It waited 2.5 s, and left the refund to staff. It also failed the lab's story `one-way`, in which workers hear a gateway that does not hear them, and so make what is then bought again.
-The audit allowed a second purchase only after a fault between a gateway and the ledger, its peers or its sender. It now counts this one as `bought_unheard`, if the lab had cut that gateway from every worker. A scenario allows none unless it says so. Two gateways that charge for one position still break a rule.
+A segment that an unheard worker may have made is now [left to a referee](../../decisions/payments/second-purchases.md), if one can make it in time.
 
-**Tests.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere`, `TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved`, and the audit's `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`.
+**Tests.** `TestTheSegmentInFlightWhenAGatewayLosesItsWorkersIsListedElsewhere` and `TestTheFundRepaysUnaskedWhatUnheardWorkersMadeOfASegmentThatMoved`.
 
 **Cost.** The fund may bear a segment or two for each of the gateway's channels.
 

@@ -21,9 +21,7 @@ One frozen thread can silence a whole gateway. The ledger logged such silences o
 That is [by design](../../decisions/payments/fund.md): the fund bears the purchase that is not listed. In the second run it repaid 5,610 of 4,160,870. The account pays for one copy and its check.
 Nothing can tell this silence from a gateway that stays frozen. Keeping its positions was the old design, in which `gateway-frozen` listed its slowest segments after 4.3 s.
 
-The audit excused a takeover only after a fault that the lab itself made, so it called P10 broken where P10 held. It now also takes the sender's own record of a silence: at the segment's end, and from at least 300 ms before the second purchase.
-Such a case counts as `bought_in_silence`, of which every scenario allows none, so a strict run still fails. I had first counted it as `bought_elsewhere`. A second reader saw that most scenarios do not bound that. A log of takeovers in the leader was the other option. But the audit believes no node, and a leader that took a live gateway for gone would log its own excuse.
-The tests are `TestATakeoverFromAGatewayThatItsHostSilencedBreaksNoRule` and `TestATakeoverFromAGatewayThatCouldGoOnIsCaught`. The cost: a gateway that stalls by a bug of its own now misses a target, where it broke a rule.
+The audit excuses a takeover only after a fault that the lab itself made, so it asks more than P10 does. For a while it also took a sender's record of a silence, as `bought_in_silence`. [That was taken out](../../decisions/payments/second-purchases.md).
 
 ## What was mended
 

@@ -9,7 +9,7 @@ Each of these was looked at again for a fix. They are arguments, with no new run
 | A tenant whose own workers would have made a gap is repaid for it, if the gateway or the ledger failed during that segment | What the workers would have done is not known. The record is the same as an honest tenant's, to whom P10 owes the refund. The tenant cannot cause the failure, and `fund limit` bounds what it gets |
 | A segment is bought at two gateways when the first falls silent | Nothing tells a slow gateway from a dead one. The account is charged once |
 
-**Left to try.** The lab's audit still fails the last of these unless the lab itself made the fault. The playlist group's leader could record each takeover with its silence, and the audit go by that. `TestATakeoverFromAGatewayThatItsHostSilencedBreaksNoRule` is marked.
+The lab's audit [fails the last of these](second-purchases.md) unless the lab itself made the fault.
 
 ## The manual's other exceptions
 
