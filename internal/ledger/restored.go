@@ -2,10 +2,14 @@ package ledger
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/durable"
@@ -45,14 +49,36 @@ func RestoreFile(dir, self string, members []raft.Member, path string) error {
 
 func loadedAgainFile(dir string) string { return filepath.Join(dir, "loaded-again") }
 
+// loadedAgain leaves the disk alone once the ledger is released.
+func (s *service) loadedAgain() bool {
+	if !s.machine.WithdrawalsHeld() && s.machine.Dates().Settled {
+		return false
+	}
+	_, err := os.Stat(loadedAgainFile(s.dir))
+	return !os.IsNotExist(err)
+}
+
 // pauseIfLoadedAgain comes before a restored ledger's first draw. An earlier ledger went on from the same file, so entries are missing.
 func (s *service) pauseIfLoadedAgain(ctx context.Context) error {
 	if s.machine.Dates().Settled || s.machine.Stats().Paused {
 		return nil
 	}
-	if _, err := os.Stat(loadedAgainFile(s.dir)); os.IsNotExist(err) {
-		return nil
+	// It may only be replaying its log.
+	if err := s.readIndex(ctx); err != nil || s.machine.Dates().Settled || !s.anyLoadedAgain(ctx) {
+		return err
 	}
+	slog.Warn("this backup has been loaded before, and lacks all that came since; the ledger pauses until `tombola ledger release`")
 	_, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: &moneyv1.Replay{}}}})
 	return err
+}
+
+// anyLoadedAgain asks the members too, since a new machine cannot know. No node leads before more than half of all have answered it.
+func (s *service) anyLoadedAgain(ctx context.Context) bool {
+	const patience = 3 * time.Second
+	return s.loadedAgain() || slices.ContainsFunc(s.peers(), func(address string) bool {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		node, _ := s.leader.Node(address).GetNode(ctx, &pb.GetNodeRequest{})
+		return node.GetLoadedAgain()
+	})
 }
