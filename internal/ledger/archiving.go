@@ -87,6 +87,11 @@ func (s *service) archiveStart(channel string) {
 	s.archive.AppendNews(&moneyv1.Batch{Started: []string{channel}})
 }
 
+func (s *service) archiveSession(shown playlist.Session) {
+	session := &moneyv1.Batch_Session{Channel: shown.Channel, Id: shown.ID, Connection: shown.Connection}
+	s.archive.AppendNews(&moneyv1.Batch{Sessions: []*moneyv1.Batch_Session{session}})
+}
+
 // archiveNotices looks each second, so most notices are delivered before it sees them.
 func (s *service) archiveNotices(ctx context.Context) {
 	waiting := map[playlist.Notice]bool{}

@@ -76,7 +76,7 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	machine.Hook(money.Hooks{Applied: s.archive.Append, Unlocked: logUnlocked, Order: bars.add, Ending: bars.ending, Access: bars.setAccess})
 	playlists.Told, playlists.ActiveVersion = s.archiveDelivered, machine.ActiveVersion
-	playlists.Started, playlists.LastRestore = s.archiveStart, s.lastRestore()
+	playlists.Started, playlists.SessionShown, playlists.LastRestore = s.archiveStart, s.archiveSession, s.lastRestore()
 	if cfg.Wall != nil {
 		playlists.Wall = cfg.Wall
 	}

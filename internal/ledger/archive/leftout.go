@@ -108,3 +108,23 @@ func (s *Set) Starts() map[string][]Place {
 	}
 	return all
 }
+
+// Sessions returns each channel's, on any branch, oldest first. A node that restarts archives old ones again, so only the first copy counts.
+func (s *Set) Sessions() map[string][]*moneyv1.Batch_Session {
+	var copies []session
+	for _, r := range s.runs {
+		copies = append(copies, r.sessions...)
+	}
+	slices.SortStableFunc(copies, func(a, b session) int { return a.Compare(b.Place) })
+	type key struct {
+		channel string
+		id      uint64
+	}
+	all, seen := map[string][]*moneyv1.Batch_Session{}, map[key]bool{}
+	for _, c := range copies {
+		if k := (key{c.shown.Channel, c.shown.Id}); !seen[k] {
+			seen[k], all[k.channel] = true, append(all[k.channel], c.shown)
+		}
+	}
+	return all
+}

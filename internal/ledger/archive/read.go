@@ -46,6 +46,7 @@ type run struct {
 	entries   money.Spans
 	decisions []Decided
 	starts    []start
+	sessions  []session
 }
 
 // A Place is that of an entry in a ledger's history. The mark may have no hash.
@@ -63,6 +64,12 @@ type Decided struct {
 // A start is a broadcast's. Its place is that of the last entry before it was archived.
 type start struct {
 	channel string
+	Place
+}
+
+// A session has its place as a start does.
+type session struct {
+	shown *moneyv1.Batch_Session
 	Place
 }
 
@@ -160,6 +167,9 @@ func (s *Set) indexBatch(path string, b *moneyv1.Batch) {
 	}
 	for _, channel := range b.Started {
 		r.starts = append(r.starts, start{channel, Place{b.End.Mark, b.End.Life}})
+	}
+	for _, shown := range b.Sessions {
+		r.sessions = append(r.sessions, session{shown, Place{b.End.Mark, b.End.Life}})
 	}
 }
 

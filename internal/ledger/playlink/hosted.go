@@ -85,6 +85,9 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, channel := range outcome.Started {
 		g.server.Started(channel)
 	}
+	for _, session := range outcome.Sessions {
+		g.server.SessionShown(session)
+	}
 	g.publish()
 	return &outcome
 }

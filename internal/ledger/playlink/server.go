@@ -49,6 +49,8 @@ type Server struct {
 	Told func(playlist.Told)
 	// Started is given each channel that begins a broadcast, on the same terms.
 	Started func(channel string)
+	// SessionShown is given each session that a channel takes, on the same terms.
+	SessionShown func(playlist.Session)
 	// LastRestore returns nil while the node cannot tell. Only Run calls it. Set it before that.
 	LastRestore func() *Restore
 	// ActiveVersion returns the network's, as far as this node knows. Set it before any machine is used.
@@ -76,7 +78,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		Told: func(playlist.Told) {}, Started: func(string) {}, LastRestore: func() *Restore { return new(Restore) },
+		Told: func(playlist.Told) {}, Started: func(string) {}, SessionShown: func(playlist.Session) {}, LastRestore: func() *Restore { return new(Restore) },
 		born: time.Now(), pauses: pause.NewClock(pollInterval + ownPause), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}

@@ -44,6 +44,8 @@ type Outcome struct {
 	ShowedGap bool
 	// Started names the channels that began a broadcast.
 	Started []string
+	// Sessions has those that no other connection may now show.
+	Sessions []Session
 	// Told has the starts and ends that the webhook's service has now taken.
 	Told []Told
 }
@@ -144,7 +146,7 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 	case *pb.Command_ConfirmWithdrawal:
 		m.confirmWithdrawal(cmd.Channel, WrongOutputOf(op.ConfirmWithdrawal))
 	case *pb.Command_Handshake:
-		r.Refusal = m.handshake(cmd.Channel, op.Handshake)
+		r.Refusal = m.handshake(cmd.Channel, op.Handshake, out)
 	case *pb.Command_LookUp:
 		r = m.lookUp(cmd.Channel, op.LookUp)
 	case *pb.Command_Report:
@@ -160,7 +162,7 @@ func (m *Machine) run(cmd *pb.Command, hour uint32, out *Outcome) (r Result) {
 		ch.followAnnouncement()
 		last := ch.broadcast.Number
 		if r = m.runOn(ch, cmd, hour, out); ch.broadcast.Number != last {
-			out.Started = append(out.Started, ch.name)
+			out.noteStart(cmd)
 		}
 		m.settle(ch, out)
 	}

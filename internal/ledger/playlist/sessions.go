@@ -13,7 +13,28 @@ const rememberedSessions = 1024
 
 type session uint64
 
-func (m *Machine) handshake(name string, cmd *pb.Handshake) Refusal {
+// A Session is one that a channel has taken, from a handshake or a Start.
+type Session struct {
+	Channel        string
+	ID, Connection uint64
+}
+
+// NoteSessionOffline is for one from after a restore's backup. Give them oldest first.
+func (m *Machine) NoteSessionOffline(s Session) {
+	if ch, refusal := m.channel(s.Channel, true); refusal == 0 {
+		ch.noteSession(session(s.ID), s.Connection)
+	}
+}
+
+// noteStart follows a command that began a broadcast.
+func (out *Outcome) noteStart(cmd *pb.Command) {
+	out.Started = append(out.Started, cmd.Channel)
+	if start := cmd.GetStart(); start.GetSession() != 0 {
+		out.Sessions = append(out.Sessions, Session{cmd.Channel, start.Session, start.Sender.GetConnection()})
+	}
+}
+
+func (m *Machine) handshake(name string, cmd *pb.Handshake, out *Outcome) Refusal {
 	if m.version < version7 {
 		return ErrInvalid
 	}
@@ -25,6 +46,7 @@ func (m *Machine) handshake(name string, cmd *pb.Handshake) Refusal {
 		return ErrReplayed
 	}
 	ch.noteSession(session(cmd.Session), cmd.Connection)
+	out.Sessions = append(out.Sessions, Session{name, cmd.Session, cmd.Connection})
 	return 0
 }
 

@@ -25,6 +25,8 @@ type ledger struct {
 	playlists *playlink.Server
 	// started has the channels that have begun a broadcast since the backup.
 	started map[string]bool
+	// sessions is by channel.
+	sessions map[string][]*moneyv1.Batch_Session
 }
 
 // reset makes new machines for so many groups.
@@ -59,7 +61,7 @@ func replay(network proof.Key, set *archive.Set, end *archive.End) (*ledger, err
 	if err != nil {
 		return nil, err
 	}
-	l := &ledger{network: network, started: map[string]bool{}}
+	l := &ledger{network: network, started: map[string]bool{}, sessions: set.Sessions()}
 	for group, m := range l.reset(len(snapshots)) {
 		if err := m.Restore(snapshots[group]); err != nil {
 			return nil, fmt.Errorf("%s: %w", end.Base.Path, err)
@@ -130,10 +132,23 @@ func (l *ledger) preparePlaylists(unixMs int64) {
 		if group.UpgradeOffline(); l.started[c.Name] && !c.Deleted {
 			group.ReopenOffline(c.Name, money.Renditions(c))
 		}
+		l.noteSessions(c.Name)
 		if mustLeap {
 			group.LeapOffline(c.Name, playlist.Restored{Epoch: max(uint64(unixMs), dates.Newest), Founded: dates.Founded})
 		}
 	})
+}
+
+// noteSessions has a channel go on refusing recordings of its connections.
+func (l *ledger) noteSessions(channel string) {
+	const firstVersionWithConnections = 7
+	for _, shown := range l.sessions[channel] {
+		session := playlist.Session{Channel: channel, ID: shown.Id}
+		if l.money.ActiveVersion() >= firstVersionWithConnections {
+			session.Connection = shown.Connection
+		}
+		l.playlists.MachineOf(channel).NoteSessionOffline(session)
+	}
 }
 
 // deliveries has what the webhook has taken: each channel's last start or end, and every conviction.
