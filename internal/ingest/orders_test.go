@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // under uploads a piece under a stream key and a name, and returns the status.
@@ -140,4 +141,18 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+// See journal/bugs/ingest/ended-uploader-returns-after-a-fault.md.
+func TestAnOrderOutlastsAnOutageThoughFilesAreNumberedByTheDate(t *testing.T) {
+	const symptom, date = "the outage passed for a pause", 1_800_000_000
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	withUploads(t, func(u *uploads) {
+		assert.Equal(u.t, http.StatusOK, u.under(key, "", date, 0))
+		u.group.order()
+		time.Sleep(24 * time.Second)
+		assert.Equal(u.t, http.StatusConflict, u.under(key, "", date+24, 12), symptom)
+	})
 }
