@@ -7,7 +7,7 @@
 **Cause.** Neither was reported, so its only sign of life was a segment that got a position, within a fixed time.
 
 **Fix.** A pipe is reported like any stream, and stands by if it is replaced while silent. A gateway reports each push or upload that it refuses for funds, room or workers. An uploader has the length of its last file and 10 s more, which the leader reads from the log.
-The 10 s are not the 3 s of a stream, because the next file may wait that long for a keyframe, and an uploader that is replaced cannot return.
+The 10 s are not the 3 s of a stream, because the next file may wait that long for a keyframe. One whose files have all been short [has since been given less](failover-from-a-dead-uploader-loses-video.md).
 
 **Test.** `TestNoStandbyFencesASendingPrimary`.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestASwitchFromASenderWithMoreLatencyLosesNoVideo` lost up to 0.36 s.
 
-**Cost.** Viewers may see 3 s twice, where it was 2. The first segment can have 0.75 s less for its renditions. An encoder that runs further behind its backup still leaves a jump, since nothing relates their timestamps.
+**Cost.** Viewers could see 3 s twice, [until a standby could begin in mid-segment](switch-repeats-too-much.md). The first segment can have 0.75 s less for its renditions. An encoder that runs further behind its backup still leaves a jump, since nothing relates their timestamps.

@@ -14,6 +14,11 @@ The same test found that the stop raced with the end of a caller that had just f
 
 Telling the encoder first would let it reconnect sooner. But it would then take the channel from the segments that are still playing out, so that was not tried.
 
-**Test.** The three tests of SRT whose names begin with `TestAServerThatStops`, in `internal/ingest`.
+That waited at most 4 s, so a longer latency still lost the rest. To wait out 20 s would keep the ports from a new process as long.
+A stop now makes the buffer's packets due at once, 256 at a time, since the library's queue drops what does not fit. With a latency of 60 s, none of 180 pictures was listed. Now they are, in 0.4 s.
+The gateway's 12 s for handing on its segments begin after that.
 
-**Cost.** An SRT encoder learns of the stop later, by its latency and 0.3 s, and what it sends meanwhile is lost: 12 pictures at the default latency, where it was 1. The wait is at most 4.3 s, so a longer latency still loses the rest.
+**Test.** The four tests of SRT whose names begin with `TestAServerThatStops`, in `internal/ingest`.
+
+**Cost.** An SRT encoder learns of the stop once its buffer has been read, and 0.3 s more. What it sends meanwhile is not acknowledged. The fix reaches four more of the library's private fields.
+The wait is at most 20 s, which is the longest latency, so only video that is listed more slowly than real time can be left. Health names it. A gateway that cannot drain may take twice as long to give up.

@@ -17,16 +17,11 @@ The second try settled what excuses a silence in its first 3 s. A tester broke t
 | Two encoders that shared two stalls, 5 s apart, were taken for relays, and the silent backup took the channel | A sender is even after 2 s of frames, not 10 | `TestASecondStallThatBothShareIsNoFailure` |
 | A primary that came as a relay fell silent lost its first 2 to 6 s | It waits for the next burst for 6 s at most | `TestAPrimaryThatComesAsARelayFallsSilentIsListedFromItsFirstFrame` |
 
-So a primary that comes over 6 s before a living relay's next burst loses the video between the last burst and its own first frame: under 4 s. `TestAReturnEarlyInARelaysLongBreakLosesNoVideo` is marked.
+That made a primary lose up to 4 s if it came early in a living relay's break, so it now waits until the burst is due.
 
-**What is left.** A relay's process holds the last segment of each burst until the next burst shows where that ends. If it dies just before then, that video is 2 s old. It shows as dead 1.75 s later, and the backup's segment that begins the missing video may have ended 2 s earlier still.
-At 5.75 s that has no time to be listed. 2 of 80 such stories lost video, 70 ms at most. A shorter wait would replace primaries that are only moving between gateways.
+A relay's process holds the last segment of each burst until the next shows where that ends. If it died just before then, the backup's whole segment for that time could be 5.75 s old, and was lost.
+That, the 7 s that a switch could repeat, and what still cannot be had are in [where a standby begins](../../decisions/ingest/where-a-standby-begins.md).
 
-Likewise, a silent relay that was over 2 s behind its source can lose the difference. Two of 12 real relays that froze lost 6 and 11 frames, probably so, on a busy machine. `TestAFailoverFromASilentRelayThatLagsLosesNoVideo` is marked.
+**Tests.** `TestAStandbyGoesOnFromEverySenderThatFails`, `TestAPrimaryReturnsFromEveryBackup`, `TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo` and `TestAReturnEarlyInARelaysLongBreakLosesNoVideo`.
 
-A tester showed more: with two relays whose bursts are 6 s apart, a silent primary lost 4 to 10 s. Its silence is no failure before its next burst is due, and by then the backup's burst can be 6 s old.
-With a wait of 3 s, two healthy relays replaced each other again and again in the simulation, much as [a tester had also reported](backup-in-bursts-never-goes-on-air.md). It is [the uploader's dilemma](failover-from-a-dead-uploader-loses-video.md).
-
-**Tests.** `TestAStandbyGoesOnFromEverySenderThatFails` and `TestAPrimaryReturnsFromEveryBackup`. `TestAFailoverFromARelayWhoseProcessDiesLosesNoVideo` and `TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo` are marked.
-
-**Cost.** A switch from a relay can show 7 s twice. An SRT relay that was killed since its last burst can win the channel, and then loses it to the next standby.
+**Cost.** An SRT relay that was killed since its last burst can win the channel, and then loses it to the next standby.

@@ -10,6 +10,7 @@ No further fix was built. When its segment is due, each of these streams has a t
 | A pause comes before an upload's last picture | [That picture's time strays](upload-ends-in-stray.md) | Take the time of the next file's pictures |
 | An upload's sound is 2 s late | A silent upload | Delay every silent file, or give it a track that it never had |
 
-For the first row this is an argument from the timestamps; the seven were not traced.
+The first row was a wrong argument: both streams end with the picture held for the step, so they need the same. It was [mostly fixed](tries-at-hidden-steps.md#two-fixes).
+For the second, believing the last picture's time was tried again. That passes the marked test, and shows a picture of the twin twice.
 
-**Tests.** `TestSoundIsInSyncSoonAfterAStepBackThatAPauseHides` and `TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` are marked.
+**Tests.** `TestAPauseBeforeTheLastPictureOfAnUploadMovesNoPicture` and `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks` are marked.

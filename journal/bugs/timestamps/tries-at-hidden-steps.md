@@ -15,4 +15,15 @@ Each try ran on the same 1,000 streams. The table counts those that were spoilt,
 
 The last spoilt no stream that was whole before, nor any of 1,500 more with clumps and mutes. It does not cure `TestSoundIsInSyncSoonAfterAStepBackThatAPauseHides`.
 
-**Still open,** each marked as failing: `TestSoundIsInSyncSoonAfterAStepBackLateInALongPause`, `TestAStepBackLateInALongPauseShowsNoPictureTwice`, `TestALeapEarlyInAPauseMakesOneDiscontinuity`, and `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks`, which has [its own failed try](upload-fills-time-too-soon.md#on-a-network).
+## Two fixes
+
+All five changed when the sound's step is believed. But the pictures had gone on meanwhile, and could follow only from then.
+So video that runs on evenly now waits while a short step back of the sound is in doubt. The pictures that wait show that it has no step of its own, and it follows from the first of them.
+Of 600 other streams with a hidden step of up to 1.6 s, 16 were out of sync, and 4 are. Waiting alone left 5, and did not cure the test. Holding a picture that came after a clump of sound spoilt a stream, so that one passes.
+**The cost** is that such pictures are sent on up to 1 s later, once. The test is `TestSoundIsInSyncSoonAfterAStepBackThatAPauseHides`.
+
+The second discontinuity came from B-frames that announced a pause's end, just before the clock leapt past that time. They were put off only once the sound had proved the pause, and else made a segment of their own.
+They are now put off whenever the leap passes them by 0.5 s. Of 1,000 streams with mutes, or leaps near a pause or a mute, 2 had an extra discontinuity, and none has.
+The tests are `TestALeapAsAPauseBeginsMakesOneDiscontinuity` and `TestALeapEarlyInAPauseMakesOneDiscontinuity`.
+
+**Still open,** each marked as failing: `TestSoundIsInSyncSoonAfterAStepBackLateInALongPause`, `TestAStepBackLateInALongPauseShowsNoPictureTwice`, and `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks`, which has [its own failed try](upload-fills-time-too-soon.md#on-a-network).

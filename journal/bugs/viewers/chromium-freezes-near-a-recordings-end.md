@@ -17,7 +17,7 @@ But its source shows that it stops looking for holes once it has fetched a finis
 The stall then ends the segment, and silence there would make the sound late if the stream goes on. `TestAStalledStreamsSoundEndsWithItsPicture` is marked.
 Nothing in the playlist helps: Chromium passes over trailing gaps at once, and without `EXT-X-ENDLIST` it cannot seek. Recorded bytes are signed, so they cannot be mended afterwards. The clip's MP4, hls.js and our player are not affected.
 
-## Two tries for a stalled stream
+## Three tries for a stalled stream
 
 Forty streams at 30 frames a second, with sound up to 0.4 s behind, were sent on in chunks. Each stalled once, and then went on.
 
@@ -29,4 +29,5 @@ Forty streams at 30 frames a second, with sound up to 0.4 s behind, were sent on
 
 The first passes the marked test. But the real sound then finds its time taken, so every viewer gets a pause at every stall, and the encoder can be blamed for it. A show of slides grew from 30 s to 48.
 The second closed the first nine holes while segments were cut whole, and none once they went in chunks: those pictures are with the workers before anyone knows of a stall.
-A stall that will end cannot be told from one that will not, and the segment must be signed before its deadline. So neither was taken.
+A third [added the silence without booking its time](chromium-freezes-overlap-at-a-stall.patch), so that no stream gets longer. It passes the marked test. But in 36 of 40 streams that went on, the sound then stepped back by up to 0.58 s with no discontinuity, and a player must drop either the silence or the real sound.
+A stall that will end cannot be told from one that will not, and the segment must be signed before its deadline. So none was taken.

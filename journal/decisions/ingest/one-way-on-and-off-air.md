@@ -34,10 +34,10 @@ The simulation now has streams, publishers, pipes, relays and uploaders, and cou
 | A publisher whose process dies | 1.6 s | 0, by [faster reports](../../bugs/ingest/failover-from-a-dead-publisher-loses-video.md) |
 | A relay that crashes between bursts | 0.6 s | 0. The flush of its last frame had counted as a new one |
 | An uploader of 14 s files that finishes | 0.55 s | 0. The missed time now counts from the file's arrival |
-| A relay that falls silent, or whose process dies | 0.8 s | 0 if it falls silent, and [under 1 s](../../bugs/ingest/switches-of-relays-lose-video.md) if its process dies |
+| A relay that falls silent, or whose process dies | 0.8 s | [0](../../bugs/ingest/switches-of-relays-lose-video.md) |
 
 A backup with bursts of 10 s lost up to 8 s after a silent primary, and now loses none.
 
-[A dead uploader must lose video.](../../bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
+A dead uploader lost video until a standby could [begin in mid-segment](where-a-standby-begins.md).
 
 The simulation also has a bare push, lost answers, and pauses. A paused process reads nothing and its calls wait, but its timers still fire.
