@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/iotest"
@@ -42,5 +43,26 @@ func TestTheRestOfALastFileThatBreaksOffIsAGap(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		u.okAs("index.m3u8", []byte("#EXTM3U\n0.ts\n1.ts\n#EXT-X-ENDLIST\n"))
 		assert.Equal(t, []proof.Position{proof.Position(len(u.listed()) + 1)}, u.ends)
+	})
+}
+
+func TestAClosingPlaylistThatWaitedForTheGroupIsNotRefusedForItsOwnLateFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newSimNetwork(t, 1)
+		defer n.close()
+		n.expectStatus(http.StatusOK, 0, 0)
+		var background sync.WaitGroup
+		background.Go(func() { n.inflict(cutFromLedger, 1, 2800*time.Millisecond) })
+		background.Go(func() {
+			time.Sleep(1500 * time.Millisecond)
+			n.expectStatus(http.StatusOK, 0, 1)
+			n.inflict(kill, 0, 10*time.Second)
+		})
+		synctest.Wait()
+		g, w := n.gateway(1), httptest.NewRecorder()
+		g.serve(g.uploads, w, httptest.NewRequest(http.MethodPut, "/live/"+key+"/index.m3u8", strings.NewReader("#EXTM3U\n2.ts\n#EXT-X-ENDLIST\n")))
+		background.Wait()
+		assert.Equal(t, http.StatusOK, w.Code, "%s", w.Body)
+		assert.Equal(t, "LLg", n.listings())
 	})
 }

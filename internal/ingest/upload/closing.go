@@ -105,7 +105,9 @@ func (c *channel) mayClose(f *file) error {
 		return nil
 	case cursor == nil && c.uploads.Uploaded && !h.sending(time.Now()):
 		return nil // The group has no record of its files, as after a restore.
-	case cursor == nil, cursor.File.Sender != last.Sender, h.heard.Sub(f.arrival.at) > dueSlack:
+	case cursor == nil, cursor.File.Sender != last.Sender:
+		return errNotOnAir
+	case h.heard.Sub(f.arrival.at) > dueSlack && !cursor.inherited: // The record dates a file that waited out an outage by its gap.
 		return errNotOnAir
 	case slices.ContainsFunc(h.outsiders, func(o *outsider) bool { return names(&o.last) }):
 		return errNotOnAir

@@ -6,6 +6,8 @@
 
 **Fix.** The record keeps what the clock cannot hold, in a field that the snapshot already had.
 
-**Test.** `TestAnUploadsAgeCountsAnOutageThatIsLongerThanTheGroupHadRun`.
+Four of the 32 still got 409. A file whose gap is made after an outage is on record as 6 s old, so its sender seemed to have gone on after its own closing playlist. Only a file that the owner has taken itself shows that now.
+
+**Tests.** `TestAClosingPlaylistThatWaitedForTheGroupIsNotRefusedForItsOwnLateFile`, `TestAnUploadsAgeCountsAnOutageThatIsLongerThanTheGroupHadRun`.
 
 **Cost.** None. The rule is version 7's.
