@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
@@ -32,6 +32,8 @@ const (
 	asksPerSecond = 500
 	// A search ends after searchLimit, and gives each gateway answerLimit.
 	searchLimit, answerLimit = 6 * time.Second, 2 * time.Second
+	// However slow they are, all have been asked after askedWithin. A viewer may leave after 2 s.
+	askedWithin = 500 * time.Millisecond
 )
 
 // A Search asks the other gateways for views of playlists.
@@ -77,27 +79,32 @@ func (s *Search) askAll(question string) *sighting {
 	defer cancel()
 	var found atomic.Pointer[sighting]
 	found.Store(new(sighting))
-	var asks errgroup.Group
-	asks.SetLimit(askedPeers)
+	var asks sync.WaitGroup
 	names := s.names()
-	for _, i := range rand.Perm(len(names)) {
-		asks.Go(func() error {
-			seen, err := s.ask(ctx, names[i], question)
-			if seen != nil {
+	answered := make(chan struct{}, len(names))
+	for asked, i := range rand.Perm(len(names)) {
+		if asked >= askedPeers {
+			select {
+			case <-answered:
+			case <-time.After(askedWithin / time.Duration(len(names))):
+			}
+		}
+		if s.budget.Wait(ctx) != nil {
+			break
+		}
+		asks.Go(func() {
+			if seen, _ := s.ask(ctx, names[i], question); seen != nil { // Without an answer, the viewer waits for the ledger.
 				found.Store(seen)
 				cancel()
 			}
-			return err
+			answered <- struct{}{}
 		})
 	}
-	_ = asks.Wait() // Without an answer, the viewer waits for the ledger.
+	asks.Wait()
 	return found.Load()
 }
 
 func (s *Search) ask(ctx context.Context, name, question string) (*sighting, error) {
-	if err := s.budget.Wait(ctx); err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithTimeout(ctx, answerLimit)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, question, nil)

@@ -3,7 +3,10 @@ package peers
 import (
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -24,4 +27,26 @@ func TestASearchTakesNoViewOfAnotherLedger(t *testing.T) {
 		view, _ := s.Seen(t.Context(), "c", playlist.Cursor{})
 		require.Equal(t, taken, view != nil, epoch)
 	}
+}
+
+func TestASearchOfManySlowGatewaysEndsBeforeItsViewerLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gateways = 35
+		s := &Search{names: func() []string { return make([]string, gateways) }, budget: rate.NewLimiter(asksPerSecond, asksPerSecond)}
+		var asked atomic.Int32
+		s.forward = func(string, *http.Request) (*http.Response, error) {
+			time.Sleep(400 * time.Millisecond)
+			answer := httptest.NewRecorder()
+			if answer.Header().Set(currentHeader, "1"); asked.Add(1) < gateways {
+				answer.WriteHeader(http.StatusNoContent)
+				return answer.Result(), nil
+			}
+			_, err := answer.Write(new(playlist.View).Since(playlist.Cursor{}))
+			return answer.Result(), err
+		}
+		began := time.Now()
+		view, _ := s.Seen(t.Context(), "c", playlist.Cursor{})
+		require.NotNil(t, view)
+		require.Less(t, time.Since(began), time.Second)
+	})
 }
