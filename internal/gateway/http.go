@@ -55,15 +55,22 @@ func (g *gateway) serveHTTP(ports listeners, handler http.Handler) (stop func())
 		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil), slots/4), false)
+	withSlots := func(l net.Listener) net.Listener { return limiter.Listener(l, nil) }
+	senders, closeSenders := limiter.TrustedQueues(ports.http, withSlots)
+	plain := serve(g.readers.Listener(withSlots(ports.http), slots/4, senders...), false)
 	if ports.https == nil {
-		return func() { _ = plain.Close() }
+		return func() { _ = plain.Close(); closeSenders() }
 	}
 	certificate, _ := ports.tls.GetCertificate(nil) // It gives the last that could be read.
+	secureSenders, closeSecureSenders := limiter.TrustedQueues(ports.https, connlimit.Retrying)
 	// Those that wait for a handshake have no slot yet, so that they push out nobody who is being served.
-	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches)
+	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(lobby), limiter.Vouches, secureSenders...)
 	secure := serve(limiter.Listener(waiting, ports.tls), true)
-	return func() { _, _ = plain.Close(), secure.Close() }
+	return func() {
+		_, _ = plain.Close(), secure.Close()
+		closeSenders()
+		closeSecureSenders()
+	}
 }
 
 func fileLimit() uint64 {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"net"
 	"os"
+
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 // KeptPorts keeps the viewers' ports open while a gateway starts afresh, since stock players quit at a refused connection.
@@ -13,7 +15,7 @@ func (k KeptPorts) listen(address string) (net.Listener, error) {
 	if socket := k[address]; socket != nil {
 		return net.FileListener(socket)
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := connlimit.Listen(address)
 	if err == nil && k != nil {
 		k[address], err = listener.(*net.TCPListener).File()
 	}

@@ -20,9 +20,12 @@ const (
 //
 // They wait in lines that take turns: senders, viewers, each crowded channel's viewers, and those who have not shown what they want.
 // Only plain HTTP/1 shows that so early. Up to held are kept back for a crowd, and about twice as many wait in all. See journal/decisions/overload/newest-first.md.
-func (q *Queue) Listener(l net.Listener, held int) net.Listener {
+// It takes those of more listeners too, which the caller must close.
+func (q *Queue) Listener(l net.Listener, held int, more ...net.Listener) net.Listener {
 	d := &door{Listener: l, queue: q, held: held, most: 2*held + 2, came: make(chan struct{}, 1), went: make(chan struct{}, 1)}
-	go d.fill()
+	for _, from := range append(more, l) {
+		go d.fill(from)
+	}
 	return d
 }
 
@@ -41,13 +44,13 @@ type door struct {
 	err error
 }
 
-func (d *door) fill() {
+func (d *door) fill(from net.Listener) {
 	defer wake(d.came)
 	for {
 		for !d.makeRoom() {
 			awaitOrLookAgain(d.went)
 		}
-		if !d.arrive(d.Listener.Accept()) {
+		if !d.arrive(from.Accept()) {
 			return
 		}
 		wake(d.came)

@@ -1,6 +1,7 @@
 package readers
 
 import (
+	"cmp"
 	"container/list"
 	"crypto"
 	"crypto/rsa"
@@ -26,7 +27,7 @@ const (
 // its handshake just as it leaves, and nobody would ever get in. So the newest go first then, beside those who prove patient.
 // Every other handshake is for an address that has shown a stream key, or else for the one that has gone longest without.
 // Of more than most that wait, the address that has the most loses its oldest.
-func (q *Queue) SecureListener(l net.Listener, key crypto.PrivateKey, most int, sender func(origin string) bool) net.Listener {
+func (q *Queue) SecureListener(l net.Listener, key crypto.PrivateKey, most int, sender func(origin string) bool, more ...net.Listener) net.Listener {
 	s := &lobby{
 		Listener: l, queue: q, cost: connectionCost + handshakeCost, sender: sender,
 		slots: connlimit.New("https_waiting", most), remembered: most, served: map[string]uint64{},
@@ -35,7 +36,9 @@ func (q *Queue) SecureListener(l net.Listener, key crypto.PrivateKey, most int, 
 		s.cost += time.Duration(float64(rsaCost) * math.Pow(float64(key.N.BitLen())/2048, 3))
 	}
 	s.changed.L = &s.mu
-	go s.fill()
+	for _, from := range append(more, l) {
+		go s.fill(from)
+	}
 	return s
 }
 
@@ -67,15 +70,15 @@ type waiter struct {
 	slot   *connlimit.Slot
 }
 
-// fill ends at the listener's first error.
-func (s *lobby) fill() {
+// fill ends at any listener's first error.
+func (s *lobby) fill(from net.Listener) {
 	for open := true; open; s.changed.Signal() {
-		conn, err := s.Listener.Accept()
+		conn, err := from.Accept()
 		s.mu.Lock()
-		if s.err, open = err, err == nil; open {
+		if s.err = cmp.Or(s.err, err); err == nil {
 			s.add(conn)
 		}
-		for !open && s.waiting.Len() > 0 {
+		for open = s.err == nil; !open && s.waiting.Len() > 0; {
 			_ = s.take(s.waiting.Front()).Close()
 		}
 		s.mu.Unlock()

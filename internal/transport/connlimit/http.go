@@ -79,6 +79,7 @@ func Trust(ctx context.Context, name string) {
 	if c, ok := ctx.Value(connKey{}).(*limitedConn); ok {
 		c.slot.Trust(name)
 		c.slot.limiter.vouch(c.origin)
+		c.slot.limiter.steering.add(c.origin)
 	}
 	if slot, ok := ctx.Value(streamKey{}).(*Slot); ok {
 		slot.Trust(name)

@@ -31,8 +31,9 @@ func Origin(remote net.Addr) string {
 // the most loses its oldest. Refusing newcomers instead would let whoever came first keep everyone else out.
 // Slots that are trusted are spared, as long as they are no more than half.
 type Limiter struct {
-	slots   int
-	evicted prometheus.Counter
+	slots    int
+	evicted  prometheus.Counter
+	steering steering
 
 	mu                       sync.Mutex
 	arrivals                 uint64

@@ -51,4 +51,7 @@ With the viewers' own machine short of CPU too, two runs answered 25% and 35%.
 | No round begins while the door is still sorting | 78% | 11 |
 | [No round begins while over 256 wait in the kernel](newest-first.yield.patch), for up to 100 ms | 49% | 17 |
 
-I had guessed that the door's goroutine was starved by the others. Its stacks showed it running, and a viewer who gets no answer only dials once more. No order helps once dials alone need all of the CPU. Only a port of their own would keep senders out of that queue. `TestASenderCanConnectThoughViewersDialFasterThanTheGatewayAccepts` is marked.
+I had guessed that the door's goroutine was starved by the others. Its stacks showed it running, and a viewer who gets no answer only dials once more. No order helps once dials alone need all of the CPU. [Known senders now have a queue of their own](../../bugs/viewers/senders-cannot-connect-in-a-flood.md).
+
+With that, the last row answered 39% and 87%, and the first 68%. In a profile of the first, accepts took 17% of the CPU, and closing those who had left 12%, mostly in the kernel. Playlists' handlers took 6%.
+So where an answer is as cheap as a playlist, to turn a caller away costs a large part of serving it. Only dropping SYNs would save that, and would shut out new senders, and the viewers of quiet channels, with the rest.
