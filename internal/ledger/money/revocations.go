@@ -24,10 +24,16 @@ func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
 	if !slices.Contains(roles, h.Role) {
 		return nil, Refuse(Invalid, "role %.80q is not one of %s", h.Role, strings.Join(roles, ", "))
 	}
-	if err := CheckName(h.Role, h.Name); err != nil || s.revoked[holderOf(h)] != nil {
+	if err := CheckName(h.Role, h.Name); err != nil {
 		return h, err
 	}
 	h = &pb.Holder{Role: h.Role, Name: h.Name, EndsUnnamedTokens: s.since(version7) && h.Role == proof.RoleAdmin.String()}
+	if earlier := s.revoked[holderOf(h)]; earlier != nil {
+		if earlier.EndsUnnamedTokens == h.EndsUnnamedTokens {
+			return h, nil
+		}
+		s.feed.drop(earlier)
+	}
 	// There is no limit: a thief with an admin key would fill it, and could then not be revoked.
 	s.revoked[holderOf(h)] = h
 	s.feed.touch(h)
