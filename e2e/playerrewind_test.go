@@ -8,10 +8,10 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"slices"
 	"testing"
 	"time"
 
