@@ -90,7 +90,14 @@ func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f 
 	return s.begin(ctx, r, func(b *Broadcast) error {
 		needed := min(max(f.Arrived.Sub(cue.From), millis(minCostMs)), f.Length)
 		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.Arrived.Add(-needed).UnixMilli()
-		return b.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
+		if r.RefuseFailback(cue.Reason) != nil {
+			return errUploadStandsBy
+		}
+		err := b.goOnAir(Start{Unread: s.Unread(r.Came), Switch: playlist.Switch{Reason: cue.Reason, Replaces: cue.Replaces}})
+		if errors.Is(err, playlist.ErrFenced) { // Another standby was quicker.
+			return errUploadStandsBy
+		}
+		return err
 	})
 }
 

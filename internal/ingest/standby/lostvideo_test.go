@@ -57,7 +57,8 @@ func TestAFailoverFromAStreamThatFellBehindLosesNoVideo(t *testing.T) {
 func TestAFrozenRelaysLastBurstIsListed(t *testing.T) {
 	simulate(t, func(t *testing.T, n *network) {
 		relayed := n.connectAs(relay(segmentLength), "primary", primary)
-		time.Sleep(5*segmentLength + time.Second)
+		lasting(3*time.Second, relayed.awaitsKeyframe.Store) // Like a real one, it begins with several segments.
+		time.Sleep(4 * segmentLength)
 		fallSilent(relayed)
 		time.Sleep(30 * time.Second)
 		listed, _ := n.history()

@@ -34,6 +34,8 @@ type kind struct {
 	// burst, if not 0, is how much video it sends at a time. With rushes, it does not wait in between.
 	burst  time.Duration
 	rushes bool
+	// batch, if not 0, is how long an uploader keeps its files, to send them together.
+	batch time.Duration
 	// latency is how long before they are sent its frames were captured.
 	latency time.Duration
 	// segmentBytes also sets how many frames a segment has.
@@ -135,7 +137,13 @@ func (e *encoder) upload(ctx context.Context, server *upload.Server) {
 	id, files := time.Now().UnixMilli(), 0
 	put := func(name string, body []byte) {
 		request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/live/%s/@%d/%s", streamKey, id, name), bytes.NewReader(body))
-		requests.Go(func() { server.ServeHTTP(httptest.NewRecorder(), request) })
+		requests.Go(func() {
+			if e.batch > 0 {
+				into := time.Since(time.UnixMilli(id)) % e.batch
+				time.Sleep(e.batch - into + into/100)
+			}
+			server.ServeHTTP(httptest.NewRecorder(), request)
+		})
 	}
 	e.send(ctx, func(file []byte) { put(fmt.Sprint(files, ".ts"), file); files++ })
 	if errors.Is(context.Cause(ctx), ingest.ErrFinished) {

@@ -66,3 +66,15 @@ func TestNoStandbyFencesAnUploaderWhoseKeyframesHaveBeenLateBefore(t *testing.T)
 		n.requireStarts("primary")
 	})
 }
+
+func TestNoStandbyFencesAnUploaderThatSendsShortFilesInBatches(t *testing.T) {
+	batches := uploader(segmentLength)
+	batches.batch = 4 * segmentLength
+	simulate(t, func(_ *testing.T, n *network) {
+		n.connectAs(batches, "primary", primary)
+		time.Sleep(batches.batch + time.Second)
+		n.connectAs(stream, "backup", backup)
+		time.Sleep(time.Minute)
+		n.requireStarts("primary")
+	})
+}

@@ -21,8 +21,8 @@ const (
 	maxEncoders = 16
 	// A status has the lengths of lastSegments, which cover a relay's longest burst.
 	lastSegments = 6
-	// Uploads are frequent once there have been fewestUploads, and none that is remembered was longer than shortUpload.
-	fewestUploads, shortUpload = 3, 4200 * time.Millisecond
+	// Uploads are frequent once they have come for longer than uploadsKnownAfter, and none that is remembered lasted or was awaited for over shortUpload.
+	uploadsKnownAfter, shortUpload = 3500 * time.Millisecond, 4500 * time.Millisecond
 )
 
 // A Roster is a leader's notes on a group's encoders. It judges nothing, and is not replicated: a new leader's fills
@@ -201,7 +201,7 @@ func addUploads(s *pb.AirStatus, records []storedUpload, since func(Time) uint32
 	last, before := &records[len(records)-1], &records[max(len(records)-2, 0)]
 	s.UploadMs = uint32(min(max(last.File.End.Sub(last.File.Begin), 0), Silence).Milliseconds())
 	s.SinceSegmentMs = max(s.SinceSegmentMs, since(last.arrived)) // A long file's segments are opened one by one.
-	s.FrequentUploads = last.File.Hash == 0 || onlyShortUploads(records)
+	s.FrequentUploads = last.File.Hash == 0 || frequentUploads(records)
 	s.CutBefore, s.SinceCutDueMs = uint64(last.Next), since(last.arrived)
 	if before.Broadcast == last.Broadcast && last.File.Begin.Sub(before.File.End).Abs() < sameMoment {
 		// A file that has waited for the one before is dated by its turn.
@@ -209,19 +209,23 @@ func addUploads(s *pb.AirStatus, records []storedUpload, since func(Time) uint32
 	}
 }
 
-// onlyShortUploads judges the sender of the last record.
-func onlyShortUploads(records []storedUpload) bool {
-	short := 0
+// frequentUploads judges the sender of the last record. The time for which it was off the air does not count.
+func frequentUploads(records []storedUpload) bool {
+	var known time.Duration
 	for i := range records {
-		switch f := &records[i].File; {
-		case f.Sender != records[len(records)-1].File.Sender:
-		case f.End.Sub(f.Begin) > shortUpload:
+		r, before := &records[i], &records[max(i-1, 0)]
+		if r.File.Sender != records[len(records)-1].File.Sender {
+			continue
+		}
+		var awaited time.Duration
+		if r.Broadcast == before.Broadcast {
+			awaited = max(r.arrived, before.arrived).since(before.arrived)
+		}
+		if known += awaited; max(awaited, r.File.End.Sub(r.File.Begin)) > shortUpload {
 			return false
-		default:
-			short++
 		}
 	}
-	return short >= fewestUploads
+	return known > uploadsKnownAfter
 }
 
 // lastVideo returns a status's VideoBefore and LastSegmentsMs.

@@ -19,7 +19,7 @@ The old argument was right that a dead uploader looks like a late one. It was wr
 1. Each segment is dated by when its frames were *due*: the earliest that any frame's arrival implies, so that a burst's start is dated by its end. The process on air reports that for its last cut. The leader gives it for uploads and pushes, with the last six segments' lengths.
 2. The standby takes the earliest end that any of those implies, which sees through a backlog. Only ages cross machines, so no clock need be right.
 3. It cuts its spares anew from 1 s before that. After a relay it takes 0.75 s more, and a relay takes 0.25 s less. If the first would be over 3 s old, it is made as long as it can be. What is still too old becomes [gaps](../../bugs/ingest/failover-in-an-outage-makes-no-gaps.md).
-4. An uploader whose files have all been under 4.2 s has failed after 5 s. If it was only late, it is a standby, and returns after 20 s.
+4. An uploader whose files have all come within 4.5 s of each other has failed after 5 s. If it was only late, it is a standby, and returns after 20 s.
 
 | Way to begin in mid-segment | Verdict |
 |---|---|
@@ -39,7 +39,7 @@ The simulation now demands no lost frame, at most 2 s twice and every deadline, 
 | A relay | 0.2 s | 6.2 s | 0 | 2.0 s |
 
 **Wrong guesses.** The frozen relay was thought to have lagged. In fact [its last burst was never listed](../../bugs/ingest/frozen-relay-loses-its-last-burst.md).
-The primary's reported silence was first kept as a bound, and repeated 3.7 s: a relay that crashes just after a burst still reports the break before it. Four spares were too few for a burst of 10 s, and lost up to 1.2 s.
+The primary's reported silence was first kept as a bound, and repeated 3.7 s: a relay that crashes just after a burst still reports the break before it. Judging an uploader only by its files' lengths replaced a healthy one that sent four at a time. Four spares were too few for a burst of 10 s, and lost up to 1.2 s.
 
 ## What cannot have both
 
