@@ -129,10 +129,10 @@ func TestAnIOErrorIsDamageOnlyIfItLastsWhileTheStoreWorks(t *testing.T) {
 		store, _ := storeWith(t, 2)
 		disk := &badSector{Objects: store.Objects}
 		store.Objects = disk
-		for _, disk.suffix = range []string{"", "", "fffffffd.pack"} {
+		for _, disk.suffix = range slices.Concat(slices.Repeat([]string{""}, 4), slices.Repeat([]string{"fffffffd.pack"}, 3)) {
 			_, err := store.Newest(t.Context(), first.Channel)
 			require.ErrorIs(t, err, syscall.EIO)
-			time.Sleep(61 * time.Second)
+			time.Sleep(10*time.Minute + time.Second)
 		}
 		tip, err := store.Newest(t.Context(), first.Channel)
 		require.NoError(t, err)

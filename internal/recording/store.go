@@ -22,7 +22,8 @@ const (
 	RecordingsPrefix = "v1/recordings/"
 	packSuffix       = ".pack"
 	// A network mount gives I/O errors while its server is away. Only those that last this long mean a bad sector.
-	unreadablePatience = time.Minute
+	// A pack that is given up is lost for good, so this is well beyond the ten minutes for which a store may be down.
+	unreadablePatience = 30 * time.Minute
 )
 
 // A Store holds recordings in a folder or an S3 bucket. Any goroutine may call it.

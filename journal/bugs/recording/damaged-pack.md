@@ -28,7 +28,8 @@ A live recording cannot be refused in that way, and [had the same fault](withdra
 
 A reading of the code found two more kinds of damage.
 
-A bad sector gives EIO, which was taken for an outage. So the channel only spooled, until the disks were full. EIO at one range now counts as damage once it has lasted a minute, with the label readable at each try (`TestAnIOErrorIsDamageOnlyIfItLastsWhileTheStoreWorks`).
+A bad sector gives EIO, which was taken for an outage. So the channel only spooled, until the disks were full. EIO at one range now counts as damage once it has lasted 30 minutes, with the label readable at each try (`TestAnIOErrorIsDamageOnlyIfItLastsWhileTheStoreWorks`).
+At first it was one minute, and a tester saw that a sound pack was then given up within the ten that P11 allows a store. The channel spools meanwhile, and a recorder's restart begins the count again.
 To believe it at once would make gaps whenever a network mount times out. To believe any lasting error would give up a whole recording for a wrong file mode.
 
 A full page of the index is written once, near its pack's end. If that pack was cut, every playlist of the recording failed, though all its video was there. Each full page now has a copy beside the packs (`TestAFullPageOutlastsItsPack`).
