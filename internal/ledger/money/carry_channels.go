@@ -26,7 +26,16 @@ func (m *Machine) Keyless() (names []string) {
 	return names
 }
 
-// isShutOut reports whether a caller is a former owner or a revoked admin. It may be a thief, so no key that it chose may work.
+// ResumesDeletedName reports whether a decision lifts the suspension of a name whose channel is deleted. Staff cannot enter that.
+func (m *Machine) ResumesDeletedName(d *moneyv1.Decision) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	r := CommandOf(d).GetUpdateChannel()
+	return r != nil && r.Suspended != nil && !*r.Suspended && m.channels[r.Name].GetDeleted()
+}
+
+// isShutOut reports whether a caller is a former owner or a revoked admin. It may be a thief, so no key that it chose may begin to work.
+// One that it chose before it was shut out, on the same branch, is carried first, and goes on working as it did there.
 func (s *state) isShutOut(caller *moneyv1.Caller, a *account) bool {
 	if caller.GetAdmin() {
 		return caller.Holder != nil && s.revoked[holderOf(caller.Holder)] != nil
@@ -53,7 +62,8 @@ func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult
 	}
 	_, err := s.createChannel(cmd.Caller, proto.CloneOf(c))
 	if err != nil { // The limits that allowed it may be lost.
-		_, err = s.createChannel(nil, withoutCaps(c))
+		clearLimits(c.Settings)
+		_, err = s.createChannel(nil, c)
 	}
 	if err == nil && s.isShutOut(cmd.Caller, a) {
 		return s.changeCarried(&pb.UpdateChannelRequest{Name: c.Name, StreamKeyHash: nobodysKey()})
@@ -61,11 +71,10 @@ func (s *state) carryChannel(cmd *moneyv1.Command, subject Presence) CarryResult
 	return resultOf(nil, err)
 }
 
-func withoutCaps(c *pb.Channel) *pb.Channel {
-	if s := c.Settings; s != nil {
+func clearLimits(s *pb.ChannelSettings) {
+	if s != nil {
 		s.MaxPixels, s.MaxFrameRate, s.MaxKbps, s.Priority = nil, nil, nil, nil
 	}
-	return c
 }
 
 func (s *state) changeCarried(r *pb.UpdateChannelRequest) CarryResult {
@@ -76,10 +85,12 @@ func (s *state) changeCarried(r *pb.UpdateChannelRequest) CarryResult {
 func (s *state) carryChannelUpdate(d *moneyv1.Decision, cmd *moneyv1.Command, byName bool) CarryResult {
 	r := cmd.GetUpdateChannel()
 	c, subject := s.channels[r.Name], s.presence(d, cmd)
+	// Later channels of a name inherit its suspension and staff's limits.
+	isInherited := r.Suspended != nil || hasLimit(r.Settings) && (byName || subject == Deleted)
 	switch {
 	case c == nil:
 		return Waits
-	case r.GetSuspended() && (byName || s.ownerPresence(d, cmd) == Present):
+	case r.GetSuspended() && byName, isInherited && s.ownerPresence(d, cmd) == Present:
 		return s.changeCarried(r)
 	case r.Settings.GetPrivate() && !c.Deleted && (byName || subject == Unidentified):
 		return s.changeCarried(r)

@@ -3,6 +3,7 @@ package money
 import (
 	"cmp"
 	"fmt"
+	"iter"
 
 	"google.golang.org/protobuf/proto"
 
@@ -87,16 +88,31 @@ func (s *splitter) splitAccountUpdate(r *pb.UpdateAccountRequest) {
 	if r.Suspended != nil {
 		add(lastingIf(*r.Suspended), "suspension of account "+r.Account, &pb.UpdateAccountRequest{Suspended: r.Suspended})
 	}
-	if l := r.Limits; l != nil { // They bind the channels whose creations are carried over.
-		for i, limit := range []*pb.ChannelSettings{{MaxPixels: l.MaxPixels}, {MaxFrameRate: l.MaxFrameRate}, {MaxKbps: l.MaxKbps}, {Priority: l.Priority}} {
-			if proto.Size(limit) > 0 {
-				add(Replaceable, fmt.Sprintf("limit %d of %s", i, r.Account), &pb.UpdateAccountRequest{Limits: limit})
-			}
-		}
+	for i, limit := range eachLimit(r.Limits) { // They bind the channels whose creations are carried over.
+		add(Replaceable, fmt.Sprintf("limit %d of account %s", i, r.Account), &pb.UpdateAccountRequest{Limits: limit})
 	}
 	if r.Delete {
 		add(Ordinary, "", &pb.UpdateAccountRequest{Delete: true})
 	}
+}
+
+// eachLimit yields, each by itself and with its number, the settings that are limits if staff set them.
+func eachLimit(all *pb.ChannelSettings) iter.Seq2[int, *pb.ChannelSettings] {
+	l := cmp.Or(all, &pb.ChannelSettings{})
+	return func(yield func(int, *pb.ChannelSettings) bool) {
+		for i, limit := range []*pb.ChannelSettings{{MaxPixels: l.MaxPixels}, {MaxFrameRate: l.MaxFrameRate}, {MaxKbps: l.MaxKbps}, {Priority: l.Priority}} {
+			if proto.Size(limit) > 0 && !yield(i, limit) {
+				return
+			}
+		}
+	}
+}
+
+func hasLimit(settings *pb.ChannelSettings) bool {
+	for range eachLimit(settings) {
+		return true
+	}
+	return false
 }
 
 // splitChannelUpdate uses the request up.
@@ -124,6 +140,14 @@ func (s *splitter) splitChannelUpdate(r *pb.UpdateChannelRequest) {
 			rest.Recording = nil
 		}
 	}
+	limitsKind := Ordinary
+	if isStaff(s.caller) {
+		limitsKind = Replaceable
+	}
+	for i, limit := range eachLimit(rest) {
+		add(limitsKind, fmt.Sprintf("limit %d of channel %s", i, r.Name), &pb.UpdateChannelRequest{Settings: limit, AsTenant: r.AsTenant})
+	}
+	clearLimits(rest)
 	if len(r.Ladder)+proto.Size(rest) > 0 {
 		add(Ordinary, "", &pb.UpdateChannelRequest{Ladder: r.Ladder, Settings: r.Settings, AsTenant: r.AsTenant})
 	}

@@ -45,6 +45,8 @@ type saga struct {
 	archivesAs func(*moneyv1.Decision)
 	// started has the nodes archive that a channel has begun a broadcast.
 	started func(channel string)
+	// used has a node archive some usage, which takes a minute.
+	used func(*moneyv1.Batch_Usage)
 	// paid is what staff's bank has sent, once for each id.
 	paid map[string]uint64
 }
@@ -80,11 +82,12 @@ func (s *saga) run(m *money.Machine) {
 	ctx, cancel := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	var nodes []*archive.Writer
+	var usage atomic.Pointer[moneyv1.Batch]
 	for i, folder := range s.folders {
 		w, err := archive.Open(archive.Config{
 			FS: s.fs, Dir: folder, Node: fmt.Sprint("node-", i), Key: archive.NewKey(s.network), Backups: 4,
 			Members: func() []string { return []string{"node-0", "node-1", "node-2"} },
-			Freeze:  func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() []*moneyv1.Batch_Usage { return nil },
+			Freeze:  func() *archive.Frozen { return s.freeze(m, i) }, Usage: func() []*moneyv1.Batch_Usage { return usage.Load().GetUsage() },
 		})
 		require.NoError(s, err)
 		running.Go(func() { require.NoError(s, w.Run(ctx)) })
@@ -107,6 +110,11 @@ func (s *saga) run(m *money.Machine) {
 		},
 	})
 	s.started = func(channel string) { nodes[0].AppendNews(&moneyv1.Batch{Started: []string{channel}}) }
+	s.used = func(u *moneyv1.Batch_Usage) {
+		usage.Store(&moneyv1.Batch{Usage: []*moneyv1.Batch_Usage{u}})
+		time.Sleep(time.Minute)
+		s.settle()
+	}
 	s.m, s.leadership, s.stop = m, s.random.Uint64(), func() { cancel(); running.Wait() }
 }
 

@@ -16,12 +16,17 @@ type branches struct {
 	history *moneyv1.History
 	machine *money.Machine
 
-	bySetting map[string][]archive.Decided
+	bySetting map[string][]placedClause
 	// These are by a channel's name. A use is a decision or a broadcast.
 	creations map[string][]archive.Decided
 	uses      map[string][]archive.Place
 	// joins is by a worker's key.
 	joins map[string][]*moneyv1.Command
+}
+
+type placedClause struct {
+	money.Clause
+	archive.Place
 }
 
 // leftOutOf pairs left-out decisions with what the restored branch has against them.
@@ -31,7 +36,7 @@ func leftOutOf(set *archive.Set, end *archive.End, m *money.Machine, decisions [
 	}
 	b := &branches{
 		set: set, end: end, history: m.History(), machine: m, uses: set.Starts(),
-		bySetting: map[string][]archive.Decided{}, creations: map[string][]archive.Decided{}, joins: map[string][]*moneyv1.Command{},
+		bySetting: map[string][]placedClause{}, creations: map[string][]archive.Decided{}, joins: map[string][]*moneyv1.Command{},
 	}
 	for _, d := range set.Decisions() {
 		b.index(d)
@@ -54,7 +59,7 @@ func (b *branches) index(d archive.Decided) {
 	}
 	for _, c := range money.ClausesOf(d.Decision) {
 		if c.Setting != "" {
-			b.bySetting[c.Setting] = append(b.bySetting[c.Setting], archive.Decided{Decision: c.Decision, Place: d.Place})
+			b.bySetting[c.Setting] = append(b.bySetting[c.Setting], placedClause{c, d.Place})
 		}
 	}
 }
@@ -97,8 +102,12 @@ func (b *branches) mayHaveUsedSince(d archive.Decided) bool {
 // hasSetSince reports whether the restored branch has a later value for a clause's setting: its own, or one that it has carried over.
 func (b *branches) hasSetSince(d archive.Decided, c money.Clause) bool {
 	isSince := b.set.SinceParting(b.history, d.Place)
-	return slices.ContainsFunc(b.bySetting[c.Setting], func(later archive.Decided) bool {
+	return slices.ContainsFunc(b.bySetting[c.Setting], func(later placedClause) bool {
+		if c.Kind == money.Replaceable && later.Kind == money.Ordinary {
+			return false // An owner's own cap does not lift staff's.
+		}
 		wasCarried := later.Compare(d.Place) > 0 && money.Spans(b.history.LeftOut).Has(later.Mark)
-		return (wasCarried || isSince(later.Place)) && money.MayShareSubject(later.Decision, c.Decision)
+		isOfSuccessor := len(c.Creations) > 0 && slices.Contains(later.Creations, channelOf(c.Decision).creation)
+		return (wasCarried || isSince(later.Place)) && (isOfSuccessor || money.MayShareSubject(later.Decision, c.Decision))
 	})
 }

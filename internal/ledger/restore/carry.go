@@ -34,6 +34,8 @@ func noObjection(money.Clause) money.CarryResult { return money.NotCarried }
 
 type judgedClause struct {
 	money.Clause
+	// whole is the decision that it is part of.
+	whole  *moneyv1.Decision
 	result money.CarryResult
 }
 
@@ -51,7 +53,7 @@ func carryOver(m *money.Machine, decisions []leftOut) Report {
 			if objection == money.Doubtful && !lived[about] {
 				objection = money.NotCarried // It was another channel of the name that was used.
 			}
-			judged = append(judged, judgedClause{c, carry(m, c, objection, deleted[about])})
+			judged = append(judged, judgedClause{c, d.Decision, carry(m, c, objection, deleted[about])})
 		}
 	}
 	return reportOn(m, judged)
@@ -118,6 +120,7 @@ func reportOn(m *money.Machine, judged []judgedClause) Report {
 		waiting[d], lines[money.Waits] = true, append(lines[money.Waits], money.Describe(money.CommandOf(d)))
 	}
 	dropUnsafeEntries(m, judged)
+	resumeDeletedNames(m, judged)
 	neededAccounts := map[string]bool{}
 	for _, c := range judged {
 		if creation := m.AccountNeededBy(c.Decision); creation != nil && !neededAccounts[creation.GetCreateAccount().Name] {
@@ -152,6 +155,21 @@ func dropUnsafeEntries(m *money.Machine, judged []judgedClause) {
 			judged[i].result = money.Namesake
 		case subject == money.Deleted, m.JoinsConvict(c.Decision), isSetAgain && money.CommandOf(c.Decision).GetCreateChannel() == nil:
 			judged[i].result = money.Superseded
+		}
+	}
+}
+
+// resumeDeletedNames makes the resumptions that staff should enter again, and cannot.
+func resumeDeletedNames(m *money.Machine, judged []judgedClause) {
+	for i, c := range judged {
+		if c.result != money.NotCarried || !m.ResumesDeletedName(c.Decision) || m.Presence(c.whole) != money.Deleted {
+			continue
+		}
+		judged[i].result = m.Carry(c.Decision)
+		for j, earlier := range judged[:i] {
+			if earlier.Setting == c.Setting && (earlier.result == money.Carried || earlier.result == money.Waits) {
+				judged[j].result = money.Superseded
+			}
 		}
 	}
 }

@@ -26,7 +26,8 @@ type ledger struct {
 	// started has the channels that have begun a broadcast since the backup.
 	started map[string]bool
 	// sessions is by channel.
-	sessions map[string][]*moneyv1.Batch_Session
+	sessions     map[string][]*moneyv1.Batch_Session
+	leftOutUsage leftOutUsage
 }
 
 // reset makes new machines for so many groups.
@@ -133,6 +134,9 @@ func (l *ledger) preparePlaylists(unixMs int64) {
 			group.ReopenOffline(c.Name, money.Renditions(c))
 		}
 		l.noteSessions(c.Name)
+		for _, total := range l.leftOutUsage.of(c) {
+			group.RaiseUsage(c.Name, total)
+		}
 		if mustLeap {
 			group.LeapOffline(c.Name, playlist.Restored{Epoch: max(uint64(unixMs), dates.Newest), Founded: dates.Founded})
 		}

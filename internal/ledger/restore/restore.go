@@ -115,6 +115,9 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if len(left.Entries) > 0 && r.To == "" {
 		return nil, stop(fmt.Sprintf("the files have %d entries of a branch that an earlier restore left out without seeing them", left.Entries.Count()))
 	}
+	if ledger.leftOutUsage, err = readLeftOutUsage(set, left.Entries); err != nil {
+		return nil, err
+	}
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
