@@ -99,10 +99,13 @@ const reviewed direction = "review of "
 // reviewOnce runs a review unless any admin has made it. Before version 7 its id was kept only among the caller's own.
 func (s *state) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
 	return s.once(caller, record, r, func() error {
-		if s.since(version7) {
-			return s.transfer(caller, reviewed, record, r, review)
+		switch {
+		case !s.since(version7):
+			return review()
+		case s.anyCallerHasMade(record, r):
+			return nil
 		}
-		return review()
+		return s.transfer(caller, reviewed, record, r, review)
 	})
 }
 

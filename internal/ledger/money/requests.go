@@ -3,6 +3,7 @@ package money
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
@@ -72,6 +73,17 @@ func (s *state) once(caller *moneyv1.Caller, record string, r request, change fu
 		s.requests[scope] = seen[max(len(seen)-rememberedRequests*2*half, 0):]
 	}
 	return err
+}
+
+// anyCallerHasMade reports whether once has run this very request. It reads all scopes, so it is only for rare commands.
+func (s *state) anyCallerHasMade(record string, r request) bool {
+	mark := fingerprint(r)
+	for scope, seen := range s.requests {
+		if strings.HasSuffix(scope, record) && bytes.Equal(withID(seen, mark), mark) {
+			return true
+		}
+	}
+	return false
 }
 
 // A direction keeps the ids of a record's fundings apart from those of its withdrawals, so that its owner cannot use up an invoice's.
