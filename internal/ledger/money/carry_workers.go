@@ -42,7 +42,7 @@ func (m *Machine) WithConvict(d *moneyv1.Decision, joins []*moneyv1.Command) *mo
 	}
 }
 
-// JoinsConvict reports whether a decision joins a worker that is banned, or that a waiting conviction will bring along.
+// JoinsConvict reports whether a decision joins a worker that is banned, or that a waiting conviction will bring along and leave so.
 func (m *Machine) JoinsConvict(d *moneyv1.Decision) bool {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -50,8 +50,20 @@ func (m *Machine) JoinsConvict(d *moneyv1.Decision) bool {
 	if w, err := m.worker(key); err == nil {
 		return w.Standing == pb.Worker_STANDING_BANNED
 	}
-	bringsIt := func(waiting *moneyv1.Decision) bool { return bytes.Equal(waiting.Convict.GetKey(), key) }
-	return key != nil && m.since(version7) && slices.ContainsFunc(m.recovery.Waiting, bringsIt)
+	return key != nil && m.since(version7) && m.banWaitsFor(key)
+}
+
+// banWaitsFor is false if an overturn waits after the worker's convictions. That names one, and pardons the others.
+func (s *state) banWaitsFor(worker []byte) bool {
+	var ids [][]byte
+	for _, d := range s.recovery.Waiting {
+		if cmd := CommandOf(d); bytes.Equal(d.Convict.GetKey(), worker) {
+			ids = append(ids, cmd.GetConvict().Id)
+		} else if slices.ContainsFunc(ids, func(id []byte) bool { return bytes.Equal(id, cmd.GetOverturn().GetId()) }) {
+			ids = nil
+		}
+	}
+	return ids != nil
 }
 
 // carryConviction bans at once. It goes on waiting while the bond is held and short, since staff may enter a funding again.

@@ -93,3 +93,16 @@ func TestAConvictsBondIsNotTakenFromItsOperatorsNamesake(t *testing.T) {
 		require.EqualValues(t, bond, s.operator("shady").Balance)
 	})
 }
+
+func TestAnAcquittedWorkersJoinIsListedToBeEnteredAgain(t *testing.T) {
+	inSaga(t, func(s *saga) {
+		before := s.lose()
+		s.addOperator("new", "honest")
+		s.must(admin, &pb.OverturnRequest{Id: s.convict("honest").Id})
+		lines := s.restore(before).EnterAgain
+		require.Len(t, lines, 3, "the operator, its funding and the join")
+		s.enterAll(lines[:2])
+		s.must(as("new"), commandIn(t, lines[2]).GetJoinWorker())
+		require.Equal(t, pb.Worker_STANDING_ACTIVE, s.worker("honest").Standing)
+	})
+}

@@ -16,6 +16,8 @@ The archive keeps with each conviction its worker's operator, rate and bond. Car
 
 The tester proposed to carry joins over. That misses the join in no file, and would put back to work a key whose retirement is in the hole.
 
+A second tester found that the fix listed a join as superseded though an overturn waited behind its conviction. Such a join is now to be entered again (`TestAnAcquittedWorkersJoinIsListedToBeEnteredAgain`).
+
 ## Tests
 
 `TestAConvictsWholeBondIsHeldPastAHole` and `TestAConvictsBondIsTakenFromTheFundingThatStaffEnterAgain`, in `internal/ledger/money`.
