@@ -10,6 +10,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestOneMachineThatHasLoadedABackupBeforeIsEnoughToPause(t *testing.T) {
@@ -28,4 +29,18 @@ func TestOneMachineThatHasLoadedABackupBeforeIsEnoughToPause(t *testing.T) {
 		n.start(n.members...)
 		require.True(t, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused)
 	}
+}
+
+func TestASecondLoadOnNewMachinesAloneStartsPaused(t *testing.T) {
+	t.Parallel()
+	const symptom = "nothing tells it from a first load"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := newNetwork(t)
+	n.stopAll()
+	backup := n.replay("ledger-?")
+	n.restore(backup, ".lost")
+	n.restore(backup, ".lost-again")
+	require.True(t, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Paused, symptom)
 }

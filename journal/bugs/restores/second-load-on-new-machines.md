@@ -22,4 +22,4 @@ I first also built a command that paused a running ledger, for when the machine 
 
 ## Cost
 
-A restored ledger starts up to 3 s later for each member that does not answer. If no machine that answers has the note, nothing tells the second load from a first.
+A restored ledger starts up to 3 s later for each member that does not answer. If no machine that answers has the note, nothing tells the second load from a first: the file and the machines are the same. `TestASecondLoadOnNewMachinesAloneStartsPaused` is marked as expected to fail.
