@@ -67,6 +67,8 @@ type race struct {
 	failure                 error
 	// slow is 1 + the gateway whose path has been found too slow.
 	slow int
+	// askedHome says that a refusal for lack of funds has sent the request back there.
+	askedHome bool
 }
 
 // A lane is a race's dealings with one gateway.
@@ -248,6 +250,9 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 		return nil
 	case errors.Is(err, ingest.ErrOverloaded) && r.running > 0:
 		r.wait(r.quiet) // A slow gateway may still list it.
+		return nil
+	case errors.Is(err, ingest.ErrNoFunds) && r.askHomeToPay(ctx, i):
+		r.failure = err
 		return nil
 	case !errors.Is(err, ingest.ErrUnavailable):
 		return err

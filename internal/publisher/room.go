@@ -72,6 +72,23 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 	return true
 }
 
+// askHomeToPay takes a segment that another gateway cannot pay for back to the channel's home, once, and reports whether it did.
+// A nearly dry account's last money is in that one's books.
+func (r *race) askHomeToPay(ctx context.Context, refuser int) bool {
+	r.mu.Lock()
+	home := r.home
+	r.mu.Unlock()
+	if r.askedHome || r.request.segment == nil || !home.known || home.gateway == refuser || r.age() >= deadlines.Gap {
+		return false
+	}
+	if r.askedHome = true; r.lanes[home.gateway].cancel == nil {
+		r.launch(ctx, home.gateway)
+	} else {
+		r.wait(r.quiet)
+	}
+	return true
+}
+
 // referredTo returns the gateway that a refusal names, or -1. The stream key goes to no address that the broadcaster did not give.
 func (s *Sender) referredTo(refusal error) int {
 	referral, referred := errors.AsType[*ingest.Referral](refusal)

@@ -157,3 +157,25 @@ func TestAPublisherGoesWhereAStoppingGatewayRefersIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAPublisherThatIsRefusedForFundsAfterAFailoverGoesBackOnce(t *testing.T) {
+	for _, atHome := range []error{nil, ingest.ErrNoFunds, ingest.ErrUnavailable} {
+		withFleet(t, 4, func(f *fleet) {
+			s := f.sender("show.secret")
+			f.listed(s, 100)
+			f.gateways[0].set(behaviour{refusal: ingest.ErrUnavailable})
+			f.listed(s, 100)
+			f.gateways[0].set(behaviour{refusal: atHome})
+			for _, g := range f.gateways[1:] {
+				g.set(behaviour{refusal: ingest.ErrNoFunds})
+			}
+			began := time.Now()
+			if _, _, err := f.send(s, 100); atHome == nil {
+				require.NoError(f.t, err)
+			} else {
+				require.ErrorIs(f.t, err, ingest.ErrNoFunds)
+			}
+			require.Less(f.t, time.Since(began), time.Second)
+		})
+	}
+}

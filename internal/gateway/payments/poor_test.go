@@ -2,6 +2,7 @@ package payments
 
 import (
 	"context"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -78,5 +80,27 @@ func TestSmallBookIsDrawnSoon(t *testing.T) {
 			s.nextRound()
 		}
 		require.Less(t, time.Duration(uint64(wait)*uint64(s.rules.GetRoundMs()))*time.Millisecond, time.Minute)
+	})
+}
+
+// See journal/bugs/payments/small-account-refused-after-a-move.md.
+func TestAnAccountIsNotRefusedWhileAnotherGatewaysBooksHoldItsMoney(t *testing.T) {
+	const symptom = "it was refused with money unspent"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newShop(10 * need.All)
+		s.Expect("a", need)
+		s.sell()
+		next := New(s.ledger, proof.Key{1}, s.rules, rand.NewPCG(3, 4), func(string, bool) {})
+		next.Advance(s.round, nil)
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Second) // Its errands end at their next turn.
+		defer stop()
+		go s.Run(ctx)
+		go next.Run(ctx)
+		_, err := next.Admit(ctx, "a", need)
+		require.NotErrorIs(t, err, ingest.ErrNoFunds, symptom)
 	})
 }
