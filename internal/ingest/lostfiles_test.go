@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -154,4 +155,26 @@ func TestARetryThatHasTheNextNumberAgainIsNotListedAgain(t *testing.T) {
 			assert.Equal(t, positionsBut(files), u.positions(), "retried after %d ms", afterMs)
 		})
 	}
+}
+
+// See journal/bugs/uploads/fault-outlasts-a-lap.md.
+func TestAFileThatComesAWholeLapLateIsNotListedThoughTimestampsAreReset(t *testing.T) {
+	const symptom, files, lap, late = "the late file was listed in another's place", 16, 4, 9
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		for i := range files {
+			requests.Go(func() {
+				if i == late {
+					time.Sleep(lap*2*time.Second - 100*time.Millisecond)
+				}
+				w := u.put(i%lap, lossySender{resetsClock: true}.file(i))
+				assert.Equal(u.t, i != late, w.Code == http.StatusOK, symptom)
+			})
+			time.Sleep(2 * time.Second)
+		}
+		requests.Wait()
+	})
 }

@@ -17,7 +17,7 @@
 
 The times come from the earliest that any file on record has shown, since the last one may be a late retry.
 
-**What cannot be told.** With reset timestamps, a retry whose first try the owner never saw can come a whole lap late, ahead of the true file with that number. Both requests look alike, and it is listed in that one's place. A lap of a minute, or no wrap, avoids that.
+**What cannot be told.** With reset timestamps, a retry whose first try the owner never saw can come a whole lap late, ahead of the true file with that number. Both requests look alike, and it is listed in that one's place. A lap of a minute, or no wrap, avoids that. `TestAFileThatComesAWholeLapLateIsNotListedThoughTimestampsAreReset` is marked.
 
 **Tests.** `TestARetryThatHasTheNextNumberAgainIsNotListedAgain`, and `TestUploadsWhoseNumbersWrapWithinAnOutageKeepTheirOrderAndTheirCount`, of which 43 of 120 runs failed before. It also showed one gap too many after a streamed file whose owner had changed, which is mended.
 

@@ -22,7 +22,7 @@ The brief has no exceptions to "a gap at 6 s". The manual had a dozen, and the a
 
 **Long backlogs.** What comes after a stall of 20 s has all reached the machine at once. By the letter, whatever is not listed 6 s later is a gap.
 A 1080p60 segment takes 1.6 s, so one at a time that would lose about half. All at once, one sender would take ten channels' share of the workers, and the gaps would be other channels'. A film that is uploaded faster than real time would lose nearly everything.
-We chose the video, which cannot be replaced. `TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds` is marked for it.
+We built a way between the two, and [it lost video too](../../bugs/ingest/stream-stays-behind-after-a-stall.md). We chose the video, which cannot be replaced. `TestAStreamsSegmentsAfterALongStallKeepTheirOwnSixSeconds` is marked for it.
 
 **The starved gateway.** A publisher dates each segment by the gateway's own clock, and the group's leader refuses a listing that may be 6 s old. Neither needs the gateway to be prompt.
 We starved one gateway at a time, beside 8 to 150 busy loops, and [no publisher's segment was listed late](../measurements/late-gaps-traced.md).
