@@ -173,7 +173,8 @@ type recovery struct {
 }
 
 // playOutage stops the ledger, or leaves it a thirtieth of its CPU, for 3 to 20 s.
-func playOutage(t *testing.T, seed uint64, busy float64) recovery {
+// Each probe is run for each channel, at a gateway that is not its sender's.
+func playOutage(t *testing.T, seed uint64, busy float64, probes ...func(g *modelGateway, channel string, began time.Time)) recovery {
 	const channels, calibration, after = 200, 6 * time.Second, 20 * time.Second
 	dice, l := rand.New(rand.NewPCG(seed, 0)), newModelLedger(t)
 	gateways := make([]*modelGateway, 2+dice.IntN(11))
@@ -193,6 +194,9 @@ func playOutage(t *testing.T, seed uint64, busy float64) recovery {
 	var sending sync.WaitGroup
 	for i, b := range broadcasts {
 		name, began := fmt.Sprint("c", i), time.Now().Add(time.Duration(dice.Int64N(int64(deadlines.SegmentLength))))
+		for _, probe := range probes {
+			go probe(gateways[(i+1)%len(gateways)], name, began)
+		}
 		unseen := proof.Position(0)
 		go gateways[dice.IntN(len(gateways))].view(t.Context(), name, func(v *playlist.View) {
 			mu.Lock()

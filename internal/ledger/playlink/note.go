@@ -21,6 +21,8 @@ const (
 	unheardDue = deadlines.Gap - time.Second
 	// notesTake is how long after this gateway the others need to find a group that is back, and to send it their notes.
 	notesTake = time.Second
+	// A leader whose answers take over slowAnswer is still working through them. Reads wait for that until longestNotesWait after its return.
+	slowAnswer, longestNotesWait = 400 * time.Millisecond, 10 * time.Second
 )
 
 // Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
@@ -48,13 +50,23 @@ func (c *Client) AwaitReturn(channel string) (running bool) {
 
 // A notesWait is the time after an outage in which a playlist may lack a gap that is due.
 // A gateway that has just started cannot tell whether one has just ended, so it waits too.
-type notesWait struct{ leaderHeard, from, until time.Time }
+type notesWait struct{ leaderHeard, from, until, latest time.Time }
 
 func (w *notesWait) hearLeader(now time.Time) {
 	if from, until := w.leaderHeard.Add(unheardDue), now.Add(notesTake); from.Before(until) {
-		w.from, w.until = from, until
+		if w.from, w.until = from, until; !w.leaderHeard.IsZero() {
+			w.latest = now.Add(longestNotesWait)
+		}
 	}
 	w.leaderHeard = now
+}
+
+// hearAnswer prolongs the wait for a leader that is slow. Another gateway needs an answer to know that it is back, and then one for each of a channel's notes.
+func (w *notesWait) hearAnswer(now, sent time.Time) {
+	sinceReturn := longestNotesWait - w.latest.Sub(now)
+	if took := min(now.Sub(sent), sinceReturn); took > slowAnswer && sent.Before(w.until) && now.Before(w.latest) {
+		w.until = now.Add(max(w.until.Sub(now), min(max(took, notesTake), w.latest.Sub(now))))
+	}
 }
 
 // HoldsFirstReads reports whether some group's viewers wait for other gateways' notes, because this one has just started.
@@ -68,18 +80,18 @@ func (c *Client) HoldsFirstReads() bool {
 
 // readAfterNotes is readTo for a viewer.
 func (g *remote) readAfterNotes(ctx context.Context, channel string, reach playlist.Cursor) (*playlist.View, error) {
-	began := time.Now()
-	view, err := g.readDated(ctx, channel, reach)
-	g.mu.Lock()
-	wait := g.notesWait
-	g.mu.Unlock()
-	if err != nil || began.Before(wait.from) || time.Now().After(wait.until) {
-		return view, err
+	for began := time.Now(); ; {
+		view, err := g.readDated(ctx, channel, reach)
+		g.mu.Lock()
+		wait := g.notesWait
+		g.mu.Unlock()
+		if err != nil || began.Before(wait.from) || !time.Now().Before(wait.until) {
+			return view, err
+		}
+		if !pace.Sleep(ctx, time.Until(wait.until)) {
+			return nil, ctx.Err()
+		}
 	}
-	if !pace.Sleep(ctx, time.Until(wait.until)) {
-		return nil, ctx.Err()
-	}
-	return g.readDated(ctx, channel, reach)
 }
 
 // readDated waits while a restarted group has only wall clocks to say whether a gap is due. It soon hears from that position's gateway, or makes the gap.

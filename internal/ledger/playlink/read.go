@@ -32,6 +32,8 @@ type copies struct {
 	firstID   uint64 // of the requests to this leader
 	wanted    uint64 // an answer after this id is all that some read still waits for; 0 if none
 	readIndex uint64 // the one in flight, or 0
+
+	readIndexSent time.Time
 }
 
 // A watch is this gateway's copy of one playlist.
@@ -150,8 +152,9 @@ func (g *remote) prove(id uint64) {
 	if id < g.firstID {
 		return
 	}
-	if id >= g.readIndex {
+	if g.readIndex != 0 && id >= g.readIndex {
 		g.readIndex = 0
+		g.notesWait.hearAnswer(time.Now(), g.readIndexSent)
 	}
 	if id > g.wanted {
 		g.wanted = 0
@@ -172,7 +175,7 @@ func (g *remote) requestReadIndex() {
 		return
 	}
 	r := g.nextRef()
-	g.readIndex = r.ID
+	g.readIndex, g.readIndexSent = r.ID, time.Now()
 	g.send(kindReadIndex, &r)
 	readIndexesSent.Inc()
 }

@@ -154,8 +154,21 @@ With no cheats, and all five nodes paused for 14 s in place of the squeeze, on 0
 
 Those last three segments lacked a rendition. The first unchanged run broke P9 once, by a fetch that timed out during the pause.
 
+## A third attempt: patience, at full size
+
+With the model's four changes in, we tried patience again, by itself. `many-gateways-squeezed` ran unchanged on a machine of 32 cores that ran nothing else, each build in turn. Its ledger used 0.93 to 0.98 of its core in calm, which is more than the target's 85%.
+
+| Build | Incomplete, of 52,500 | Of those, from 10 s after | Lines that log a change of leader |
+|---|---|---|---|
+| Without | 26,693; 33,392 | 7,844; 13,071 | 51; 67 |
+| With patience | 27,526; 35,677 | 8,803; 14,995 | 15; 131 |
+
+A third run of each broke down while the host withheld its CPU. **None of the four was whole 30 s after the squeeze.** The run with only 15 such lines lost as much as the one with 51, so elections are not what keeps it down. Patience was left out, and `TestAFullLeaderIsNotDeposedWhileItWorksThroughABacklog` stays marked.
+
+All four [broke P2](../../bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md), 517 to 2,395 times. Three broke P10, 3 to 25 times, which was not traced. None broke P7 or P9.
+
 ## What to try next
 
-- Put Raft in the model, and then try patience again.
+- Refuse new segments while the ledger is behind. With 5% to spare, no order of the same work catches up.
 - Hold back evidence, disputes and workers' handshakes while commits are slow. With HTTP/2, they are all of the 49 ms that recovery adds.
 - Compare at least five pairs at full size. Two runs of unchanged code differ by more than most of these changes could gain.
