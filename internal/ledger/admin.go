@@ -38,21 +38,17 @@ func (s *service) ListMembers(ctx context.Context, _ *pb.ListMembersRequest) (*p
 	return current(ctx, s, func() (*pb.Members, error) { return s.members(), nil })
 }
 
-func (s *service) AddMember(ctx context.Context, r *pb.Member) (*pb.Members, error) {
+func (s *memberService) AddMember(ctx context.Context, r *pb.Member) (*pb.Members, error) {
 	if s.machine.Revoked(proof.RoleLedger, r.Name) {
 		return nil, money.Refuse(money.Denied, "ledger node %q is revoked; issue a key under a new name", r.Name)
 	}
-	if err := s.node.AddMember(ctx, raft.Member{Name: r.Name, Address: r.Address}); err != nil {
-		return nil, err
-	}
-	return s.members(), nil
+	return s.changeMember(ctx, r, func(ctx context.Context) error {
+		return s.node.AddMember(ctx, raft.Member{Name: r.Name, Address: r.Address})
+	})
 }
 
-func (s *service) RemoveMember(ctx context.Context, r *pb.RemoveMemberRequest) (*pb.Members, error) {
-	if err := s.node.RemoveMember(ctx, r.Name); err != nil {
-		return nil, err
-	}
-	return s.members(), nil
+func (s *memberService) RemoveMember(ctx context.Context, r *pb.RemoveMemberRequest) (*pb.Members, error) {
+	return s.changeMember(ctx, &pb.Member{Name: r.Name}, func(ctx context.Context) error { return s.node.RemoveMember(ctx, r.Name) })
 }
 
 func (s *service) Backup(ctx context.Context, r *pb.BackupRequest) (*pb.BackupResponse, error) {

@@ -118,7 +118,7 @@ func (s *service) handler() http.Handler {
 		connect.WithCompression("gzip", nil, nil), connect.WithCodec(knownFields{}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.intercept)))
 	methods := http.NewServeMux()
-	methods.Handle(api.NewLedgerServiceHandler(s, options))
+	methods.Handle(api.NewLedgerServiceHandler(&memberService{service: s}, options))
 	methods.Handle(api.NewPlaybackServiceHandler(s, options))
 	methods.Handle(api.NewRecorderServiceHandler(s, options))
 	methods.Handle(api.NewLibraryServiceHandler(s, options))

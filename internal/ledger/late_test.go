@@ -49,29 +49,24 @@ func (p *slowPath) relay(listener net.Listener) {
 	}
 }
 
-func TestACallThatWasGivenUpDoesNotUndoLaterChanges(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t)
-	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+// giveUp makes a call that reaches the leader only at deliver, which then waits for some rounds.
+func (n *network) giveUp(call func(context.Context, *client.Client) error) (deliver func(wait uint64)) {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
+	n.Cleanup(func() { listener.Close() })
 	path := &slowPath{node: must(net.Dial("tcp", n.leader().Address)), held: make(chan []byte, 100)}
-	defer path.node.Close()
+	n.Cleanup(func() { path.node.Close() })
 	go path.relay(listener)
 	distant := *n.public
 	distant.Ledgers = []string{listener.Addr().String()}
 	caller := client.New(&distant, n.admin.Identity)
-	defer caller.Close()
+	n.Cleanup(caller.Close)
 	must(caller.Node(distant.Ledgers[0]).GetNode(n.ctx, &pb.GetNodeRequest{}))
-	rotate := func(ctx context.Context, by *client.Client, key string) error {
-		return second(by.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum([]byte(key)))}))
-	}
 
 	// The whole call is on its way when its caller gives up, and the news of that is lost.
 	path.holding.Store(true)
 	ctx, giveUp := context.WithCancel(n.ctx)
 	failed := make(chan error)
-	go func() { failed <- rotate(ctx, caller, "never shown") }()
+	go func() { failed <- call(ctx, caller) }()
 	sent := <-path.held
 	rounds := func(count uint64) {
 		last := n.round() + count
@@ -81,12 +76,45 @@ func TestACallThatWasGivenUpDoesNotUndoLaterChanges(t *testing.T) {
 		sent = append(sent, <-path.held...)
 	}
 	giveUp()
-	require.Error(t, <-failed)
+	require.Error(n, <-failed)
+	return func(wait uint64) {
+		must(path.node.Write(sent))
+		rounds(wait)
+	}
+}
 
+func TestACallThatWasGivenUpDoesNotUndoLaterChanges(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	rotate := func(ctx context.Context, by *client.Client, key string) error {
+		return second(by.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum([]byte(key)))}))
+	}
+	deliver := n.giveUp(func(ctx context.Context, by *client.Client) error { return rotate(ctx, by, "never shown") })
 	require.NoError(t, rotate(n.ctx, n.admin.Client, "shown"))
-	must(path.node.Write(sent))
-	rounds(10)
+	deliver(10)
 	require.Equal(t, bytesOf(proof.Sum([]byte("shown"))), must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true})).Channels[0].StreamKeyHash)
+}
+
+func TestAChangeOfMembersThatWasGivenUpDoesNotUndoALaterOne(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	fresh := n.newMember("fresh")
+	n.launch(fresh)
+	n.until(func() bool { return code(n.admin.Node(fresh.Address).GetNode(n.ctx, &pb.GetNodeRequest{})) == 0 })
+	add := func(ctx context.Context, by *client.Client) error {
+		return second(by.AddMember(ctx, &pb.Member{Name: fresh.Name, Address: fresh.Address}))
+	}
+	remove := func(ctx context.Context, by *client.Client) error {
+		return second(by.RemoveMember(ctx, &pb.RemoveMemberRequest{Name: fresh.Name}))
+	}
+	membersAfter := func(late, confirmed func(context.Context, *client.Client) error) int {
+		deliver := n.giveUp(late)
+		require.NoError(t, confirmed(n.ctx, n.admin.Client))
+		deliver(40)
+		return len(must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members)
+	}
+	require.Equal(t, []int{3, 4}, []int{membersAfter(add, remove), membersAfter(remove, add)})
 }
 
 func TestAnOwnerCannotKeepStaffFromNamingARecordsVersion(t *testing.T) {
