@@ -17,3 +17,6 @@ The fear was that each failover would wait for a second node. All stayed within 
 
 **Cost.** While no recorder has most nodes behind it, a live recording's playlist and live clips wait or get 503. So can they if the round trip to the ledger is over 0.5 s, where the limit was 0.75 s. Recording goes on in both cases.
 A node of version 6 gives no view, and counts as sharing the feed's, so the fix holds once the ledger is upgraded.
+
+On real processes, in one run each, the slowest read after a node and a recorder failed together rose from 3.4 s to 3.9.
+A tester once saw a read wait 6.3 s while nodes were restarted 1.5 s apart. That did not repeat. It fits this design, since a node's view counts only 2 s after its start.
