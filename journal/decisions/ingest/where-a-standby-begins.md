@@ -30,13 +30,13 @@ The old argument was right that a dead uploader looks like a late one. It was wr
 
 ## Results
 
-The simulation now demands no lost frame, at most 2 s twice and every deadline, for each pair of senders. The table has real encoders with one camera, and the ffmpeg engine. Each figure is the worst, of 72 failovers before and 36 now.
+The simulation now demands no lost frame, at most 2 s twice and every deadline, for each pair of senders. The table has real encoders with one camera, and the ffmpeg engine. Each figure is the worst, of 72 failovers before and 72 now.
 
 | The primary | Lost before | Twice before | Lost now | Twice now |
 |---|---|---|---|---|
-| RTMP, SRT, a publisher or a pipe | 0 | 5.6 s | 0 | 1.2 s |
-| An uploader | 7.7 s | 4.2 s | 0 | 1.1 s |
-| A relay | 0.2 s | 6.2 s | 0 | 2.0 s |
+| RTMP, SRT, a publisher or a pipe | 0 | 5.6 s | 0 | 1.3 s |
+| An uploader | 7.7 s | 4.2 s | 0 | 1.2 s |
+| A relay | 0.2 s | 6.2 s | 0 | 1.6 s |
 
 **Wrong guesses.** The frozen relay was thought to have lagged. In fact [its last burst was never listed](../../bugs/ingest/frozen-relay-loses-its-last-burst.md).
 The primary's reported silence was first kept as a bound, and repeated 3.7 s: a relay that crashes just after a burst still reports the break before it. Judging an uploader only by its files' lengths replaced a healthy one that sent four at a time. Four spares were too few for a burst of 10 s, and lost up to 1.2 s.
@@ -48,7 +48,7 @@ In each row, the two histories bring every node the same bytes at the same times
 | History | Its twin | Tried |
 |---|---|---|
 | A relay that is 4 s behind its standby fails, and 2.2 s are lost. `TestAFailoverFromASilentRelayThatLagsLosesNoVideo` | One with no delay, whose camera saw all 4 s later. Two encoders share no timestamp, and no gateway decodes | An overlap of 4.25 s repeated 4.3 s of the twin. It still lost 0.7 s, which was past its deadline |
-| An uploader of 8 s files dies. The standby must start within 7.4 s of its last file. `TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo` | A healthy one, whose next file is not yet due | Giving every uploader 5 s replaced healthy ones in all 8 stories |
+| An uploader of 8 s files dies. The standby must start within 7.4 s of its last file. `TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo` | A healthy one, whose next file is not yet due | Giving every uploader 5 s replaced healthy ones in all 8 stories. Files of 4.5 to 7 s would leave a moment for lateness; that was not tried |
 | A relay with bursts of 6 s dies beside another. `TestAFailoverBetweenRelaysWithLongBurstsLosesNoVideo` | One that has just missed its source's segment, and asks again 3 s later | Allowing a burst to be only 1 s late cut the stories that failed from 18 of 20 to 0, and replaced the twin in 20 of 20. Real relays can be a burst apart, so each such switch could lose video with no fault at all |
 | A primary connects 0.3 s after the last long burst of a relay that has died. Its first frame is lost unless it starts within 7.4 s. `TestAPrimaryThatComesJustAfterADeadRelaysLongBurstIsListedFromItsFirstFrame` | The relay lives, and only its next burst has the video up to that frame | Starting after 6 s lost up to 4 s of the twin, with bursts of 10 s. The primary now waits, since the twin has no fault, and the other has a hole anyway |
 
