@@ -81,3 +81,18 @@ func TestColludersShowNoPartOfASegmentThatMayHaveFailedAtAnotherGateway(t *testi
 	requireComplete(t, o)
 	log.requireRight(t, 6)
 }
+
+// With parts shown, the checker could have copied them, which calls for a referee too.
+func TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways(t *testing.T) {
+	for _, shown := range []int{0, 2} {
+		w := partsWorld(t, 2)
+		w.fleet[2].Cores = 3 // A referee with idle cores would take a late check itself.
+		w.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
+		o, log := w.streamParts(false)
+		w.until(t, func() bool { return len(log.released) == shown })
+		o.CheckAll()
+		w.advance(o.Segment)
+		w.until(t, func() bool { return o.done })
+		requireComplete(t, o)
+	}
+}

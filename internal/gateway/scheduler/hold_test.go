@@ -111,7 +111,9 @@ func TestACheckThatBeginsAfterPartsWereShownIsFollowedByARerun(t *testing.T) {
 	w.fleet[3].Cores = 3 // A referee with idle cores would take the check itself.
 	o, log := w.streamParts(false)
 	w.until(t, func() bool { return len(log.released) == 2 })
-	o.CheckAll()
+	for _, j := range o.jobs {
+		j.requireCheck()
+	}
 	w.until(t, func() bool { return o.done })
 	require.EqualValues(t, 4, w.Counts.PartReruns)
 }

@@ -179,7 +179,7 @@ func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Tra
 
 // CheckAll is Resent for a segment that has begun. Call it before End, which starts the checks.
 func (seg *Segment) CheckAll() {
-	seg.mayHaveFailed = !seg.InParts
+	seg.mayHaveFailed = true
 	for _, j := range seg.jobs {
 		j.requireCheck()
 	}
