@@ -13,6 +13,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -196,4 +197,18 @@ func TestAFileFromBeforeTheUpgradeWasFinalPaysNothingTwice(t *testing.T) {
 		}
 		require.Equal(t, price, d.restartAndWin())
 	}
+}
+
+func TestTheCoverOfAPossibleCopyGoesBackIfItsGatewayDies(t *testing.T) {
+	d := newDebtor(t, 1e6)
+	d.Void(d.first, 0, v1.Tally_CAUSE_LATE)
+	d.report()
+	d.SetAside([]work.Debt{d.debt})
+	d.buyNow()
+	d.do(d.writeDebts)
+	require.Zero(t, d.restartAndWin())
+	require.EqualValues(t, price+1, d.inspect().Accounts[0].Escrow)
+	d.draw(d.rules.ClaimRounds)
+	account := d.inspect().Accounts[0]
+	require.Equal(t, account.Funded, account.Deposit)
 }

@@ -7,4 +7,4 @@ The product's senders hold a segment back while the one before has been refused 
 
 **Test.** `TestASegmentMovesOnThoughItLearnsOfTheGapLongAfterItsEnd` gives the real sender that answer 1.5 s after the end, and nothing is lost. It passed with no change.
 
-**Not changed.** The lab can still report such a case. In the product, an answer that takes over 2 s leaves the segment as the gap that it met.
+**Not changed.** The lab can still report such a case, and did twice in one run of `empty-pockets-small`. The one that I read was answered 145 ms after its end, about 20 ms after the lab places the next. In the product, an answer that takes over 2 s leaves the segment as the gap that it met.

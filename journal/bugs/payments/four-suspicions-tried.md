@@ -10,3 +10,5 @@ Each had one run, on four cores of a shared machine.
 | A ledger node that is behind takes a revoked referee's rulings | A node came back on a disk from before the revocation, with no quorum. The revoked key cleared every open dispute there | **Real in f416694f:** the node took them, and the cheat was never convicted. [Fixed since](../staff/old-disk-gives-video-to-a-revoked-key.md): it answers 503, and the cheat is convicted |
 
 The first three did not come back. One run does not show that they cannot.
+
+Usage across an hour's end was tried later, with 20 uploads in real time. Ten were answered in each hour, and each hour shows 20 s and half of the price.

@@ -4,7 +4,7 @@
 
 **The rule.** Do not answer yet, or keep the duty on a disk or in the ledger until it is confirmed, or have another node do it too.
 
-Each test ends the node between the answer and the duty. A star marks one that sets up what such a death leaves, in place of killing a process.
+Each test ends the node between the answer and the duty. Those in `e2e` kill its process. The others stop the real component inside the test, and start another on its folder.
 
 ## Kept
 
@@ -14,7 +14,7 @@ Each test ends the node between the answer and the duty. A star marks one that s
 | lists a segment | Serve its bytes | Two gateways | `TestSegmentOutlivesTheGatewayThatTookItOver`, `TestEveryGatewayRestartsInTurnAndNothingIsLost` |
 | | Pay its winners | The ledger, before the listing | `TestWinIsPaidThoughTheGatewayAndTheWorkersDiskAreLost` |
 | | Count its usage, and end its broadcast | The playlist group | `TestUsageIsExactAndEveryBroadcastEndsThoughItsGatewayDies` |
-| | Rerun it, after a look back | The docket. [Mended](../../bugs/checks/look-back-dies-with-its-gateway.md) | `TestALookBackIsFiledBeforeItIsHeard`* |
+| | Rerun it, after a look back | The docket. [Mended](../../bugs/checks/look-back-dies-with-its-gateway.md) | `TestALookBackIsHeardThoughItsGatewayIsKilled` |
 | takes a position | Decide it in 6 s | The playlist group | `TestALeaseMakesItsGapThoughItsGatewayDies` |
 | shows a part | Finish its segment | The playlist group, and two gateways | `TestPartsGoOnAtAnotherGatewayWhenTheirsDies` |
 | reads a late result that is earned | Pay it | Its disk. [Mended](../../bugs/payments/stopped-gateway-drops-an-earned-debt.md) | `TestAnEarnedDebtIsPaidOnceWheneverItsGatewayDies` |
@@ -32,7 +32,7 @@ Each test ends the node between the answer and the duty. A star marks one that s
 | signs a result | Claim its ticket | Its disk | `TestRedeemsWinnersAcrossARestart` |
 | **A ledger node** | | | |
 | takes a ticket | Pay it at its draw | The log | `TestALodgedWinOutlivesEveryNode` |
-| takes arrears | Pay them from the next money | The log | `TestArrearsArePaidOnceFromTheNextMoneyWithNoGateway`* |
+| takes arrears | Pay them from the next money | The log | `TestArrearsOutliveTheKillOfEveryLedgerNode` |
 | takes a withdrawal | Unlock it | The log | `TestWithdrawalsWaitAndSpareEscrowThroughCrashes` |
 | changes a stream key | End the broadcast | The log, from which every node orders it | `TestANewKeyStopsABroadcastWhoseGatewayDies` |
 | takes a dispute | Have it heard | Its disk | `TestADisputeOutlastsItsGatewayAndEveryNodesRestart` |
@@ -42,7 +42,7 @@ Each test ends the node between the answer and the duty. A star marks one that s
 | takes a segment | Store it | Two recorders' disks | `TestNothingIsLostWhileTheStoreIsDownAndOneRecorderFails` |
 | closes a recording, or stores a gap | Announce it | The store, which marks it as live until then | `TestWhatIsLostWhenAllFailAtOnceIsAnAnnouncedGap` |
 | hears of wrong video | Take it out | The playlist group, until it is confirmed | `TestAWithdrawalReachesARecordingWhateverFails` |
-| answers a deletion | Erase the packs | The tombstone | `TestASweepFinishesADeletionWhoseRecorderDiedAfterItsAnswer`* |
+| answers a deletion | Erase the packs | The tombstone | `TestAnotherRecorderErasesWhatOneDeletedJustBeforeItDied` |
 
 An ingest process confirms nothing to an encoder, and an upload is answered only once viewers can see it.
 
@@ -51,8 +51,8 @@ An ingest process confirms nothing to an encoder, and an upload is answered only
 | The duty | What a crash costs | Why it is not kept | Test of that outcome |
 |---|---|---|---|
 | Charge a listed job | The fund bears it | A second commit before each answer. No account or worker loses | The scenario `gateway-dies` |
-| Void a ticket that has no result | The fund repays it, if it wins | The same | `TestATicketIsNotChargedWhileItsCancelIsUnanswered`* |
-| Report its tallies | Up to 10 s of tickets show as luck on a statement | No money moves by them | None |
-| Deposit the cheat's own output | `replay --save` lacks that file | A replay needs only its hash | None |
-| Have a waiting referee judge an output that was never listed | That output goes unjudged, as most do | Filing each costs every ledger node a write, in overload. No worker can cause the crash | None |
-| Pay a result that may be a copy, once it has its 20 in time | The worker loses it | [It is not earned yet](../payments/what-payments-cannot-promise.md) | None |
+| Void a ticket that has no result | The fund repays it, if it wins | The same | `TestATicketWithNoResultIsRefundedIfItsGatewayIsKilled` |
+| Report its tallies | Up to 10 s of tickets show as luck on a statement | No money moves by them | `TestAStatementHasEveryWinThoughItsGatewayIsKilledBeforeItsTallies` |
+| Deposit the cheat's own output | `replay --save` lacks that file | A replay needs only its hash | `TestAConvictionCanBeReplayedThoughItsGatewayIsKilledAtTheVerdict` |
+| Have a waiting referee judge an output that was never listed | That output goes unjudged, as most do | Filing each costs every ledger node a write, in overload. No worker can cause the crash | `TestAnOutputThatWaitsForARefereeIsNotListedIfItsGatewayIsKilled` |
+| Pay a result that may be a copy, once it has its 20 in time | The worker loses it | [It is not earned yet](../payments/what-payments-cannot-promise.md) | `TestTheCoverOfAPossibleCopyGoesBackIfItsGatewayDies` |

@@ -9,11 +9,11 @@ The audit's rule "a rendition is bought once" failed, and was given an allowance
 | Keep every segment whose trailer has left | About a tenth of that gateway's channels get a gap, if no referee is heard. From reasoning |
 | Have the second gateway use only a referee | A tenant that resends would be transcoded for nothing. From reasoning |
 | Wait for a referee, and hand the segment back if none has begun it at 3 s | Built. `arrears` failed the rule in one run of four. I had thought that a job with no worker goes to a referee by itself, but that takes a second worker to be tried first |
-| **Give such a segment to a referee of the first gateway** | `one-way` and `arrears` pass with no allowance |
+| **Give such a segment to a referee of the first gateway** | `one-way` and `arrears` pass with no allowance, in five runs each |
 
 Both allowances are deleted, and the rule and the story are again those of f416694f. The tests are in the scheduler's `withdraw_test.go`.
 
-**The cost.** If a referee is heard but has no room, such a segment can lose renditions or become a gap, as all did in f416694f. `one-way` had 9 incomplete segments of 224 in each of two runs, against 6 in one run before, and no gap.
+**The cost.** If a referee is heard but has no room, such a segment can lose renditions or become a gap, as all did in f416694f. `one-way` had 5 to 9 incomplete segments of 224, against 6 in one run before, and no gap.
 
 **What no design avoids.** With no referee, a gateway that hears nothing cannot know whether its trailer arrived. And nothing tells a frozen gateway from a dead one. Either the segment is bought again, or it becomes a gap.
 Tombola buys it again and the fund bears the first purchase, so P10 holds. The audit fails such a run all the same, and its page says that this rule asks more than the promise.

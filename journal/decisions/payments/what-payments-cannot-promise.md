@@ -16,10 +16,11 @@ The lab's audit [fails the last of these](second-purchases.md) unless the lab it
 | The manual says | Why it stays |
 |---|---|
 | A result is unpaid if its worker dies before a gateway has it | Nobody else knows that it was made |
-| A dry account's worker waits, if the fund is empty or staff do not approve | To pay it would pass the deposit and reserve. It is no longer lost: [the ledger keeps it](arrears.md), and so does [its gateway](kept-debts.md) until then |
+| A dry account's worker waits, if the fund is empty or staff do not approve | To pay it would pass the deposit and reserve. It is no longer lost: [the ledger keeps it](arrears.md), and so does [its gateway](kept-debts.md) until then, however long that is away |
 | A ticket is lost if its gateway dies before lodging it, and its worker's disk is lost too | Those are its only copies. Its output was not listed, since a listing waits for the lodging. To lodge first puts a commit before each job |
 | Such a win must be claimed within a day | Its prize is in escrow meanwhile, and the ledger cannot tell an absent winner from none. With no limit, each crash would lock accounts' money for good |
 | An account can be refused while a dead gateway's books hold its money, for that day | It is the other side of the same limit. To free the money sooner lets a valid win go unpaid, or the account overspend |
+| Or for seconds, while a living one's do | [Mended for publishers](../../bugs/payments/small-account-refused-after-a-move.md). A book that has a ticket must keep its prize |
 | Faulty hardware is convicted | Its signed output is the same as a cheat's. Staff have a week to overturn |
 | A power cut tears records of tickets | No pay is lost. A worker signs a result only once its ticket is synced, so a torn ticket had earned nothing, and the ledger pays a lodged one unasked. `TestDamageCostsOnlyItsRecord` and `TestAFailedDiskAcknowledgesNothing` |
 | A dry account is advanced money | Only against [a void ticket of the same worth](pledges.md), or by staff. Every prize is in escrow before its tickets exist |
