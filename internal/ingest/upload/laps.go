@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -18,6 +19,8 @@ type timetable struct {
 	each time.Duration
 	// taken has the index of each that the broadcast has, counting the lost ones too.
 	taken []int
+	// guessed has the holes that only a silence of whole laps has shown, and when that ended. The sender may just have stalled.
+	guessed map[int]time.Time
 	// last is the cursor, and made the latest that it can have been made. A retry comes later.
 	last *entry
 	made time.Time
@@ -35,7 +38,7 @@ func (h *history) placeInLaps(f *playlist.UploadFile, arrived time.Time) (steps 
 		return 0, false
 	}
 	run := h.run()
-	t := timetable{lap: int(h.lap()), taken: []int{0}, last: run[0], made: run[0].arrived, each: max(length(&run[0].File), shortestFile)}
+	t := timetable{lap: int(h.lap()), taken: []int{0}, guessed: map[int]time.Time{}, last: run[0], made: run[0].arrived, each: max(length(&run[0].File), shortestFile)}
 	for _, e := range run[1:] {
 		t.add(e)
 	}
@@ -65,12 +68,16 @@ func verdictAt(steps int) verdict {
 func (h *history) hasHoleFor(f *playlist.UploadFile) bool {
 	run := h.run()
 	for i := 1; i < len(run); i++ {
-		if isTimedBetween(&run[i-1].File, f, &run[i].File) {
+		before, after := run[i-1], run[i]
+		if isTimedBetween(&before.File, f, &after.File) && tookTime(after.File.Begin.Sub(before.File.End), after.arrived.Sub(before.arrived)) {
 			return !signsOf(&h.cursor().File, f).has(adjoiningClock) // Its timestamps may have gone back since.
 		}
 	}
 	return false
 }
+
+// tookTime tells a hole in the timestamps from a leap of theirs. The file before it may have been late.
+func tookTime(hole, silence time.Duration) bool { return hole <= silence+deadlines.Gap }
 
 func (h *history) lapsInRealTime() bool {
 	if !h.hasWrappedFrom(h.highestNumber()) || !h.countsFiles() {
@@ -88,6 +95,11 @@ func (h *history) lapsInRealTime() bool {
 func (t *timetable) add(e *entry) {
 	steps, _ := t.place(&e.File, e.arrived)
 	steps = max(steps, t.stepsByNumber(&e.File))
+	if steps > t.lap && e.Serial == t.last.Serial+1 {
+		for hole := 1; hole < steps; hole++ {
+			t.guessed[t.index(hole)] = e.arrived
+		}
+	}
 	t.taken = append(t.taken, t.index(steps))
 	if t.made = t.due(&e.File, steps); e.File.Hash != 0 && e.arrived.Before(t.made) {
 		t.made = e.arrived
@@ -120,18 +132,21 @@ func (t *timetable) place(f *playlist.UploadFile, arrived time.Time) (steps int,
 	late := arrived.Sub(t.due(f, steps))
 	laps := int(math.Floor((late + t.each/2).Seconds() / lapTime.Seconds()))
 	if laps < 0 {
-		return t.lastHole(steps + laps*t.lap)
+		return t.lastHole(steps+laps*t.lap, arrived)
 	}
-	if (late - time.Duration(laps)*lapTime).Abs() <= near { // Or it may only be late, after a stall.
+	if lost := time.Duration(laps) * lapTime; (late-lost).Abs() <= near && arrived.Sub(t.last.arrived) >= lost-t.each/2 { // Or it may only be late, after a stall.
 		steps += laps * t.lap
 	}
 	return steps, true
 }
 
 // lastHole goes back by whole laps to a place that has no file.
-func (t *timetable) lastHole(from int) (steps int, found bool) {
+func (t *timetable) lastHole(from int, arrived time.Time) (steps int, found bool) {
 	for steps = from; t.index(steps) > 0; steps -= t.lap {
 		if !slices.Contains(t.taken, t.index(steps)) {
+			if ended, guessed := t.guessed[t.index(steps)]; guessed && !arrived.Before(ended) {
+				break
+			}
 			return steps, true
 		}
 	}

@@ -56,6 +56,8 @@ func (h *history) judge(f *playlist.UploadFile, arrived, now time.Time) (verdict
 	}
 	if v, atWrap := h.judgeAtWrap(f, arrived); atWrap && earlier == nil {
 		return v, nil
+	} else if atWrap && v == next && h.hasWrappedFrom(cursor.File.Number) {
+		return h.judgeKnownBytes(earlier, arrived)
 	}
 	switch {
 	case earlier != nil && !h.isReplay(earlier, arrived, now):

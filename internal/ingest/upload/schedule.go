@@ -96,6 +96,8 @@ func (h *history) missingAfter(before *entry, f *playlist.UploadFile, arrived ti
 	each, hole, resets := max(length(last), length(f), shortestFile), f.Begin.Sub(last.End), resetsClock(last, f)
 	if resets {
 		hole = silence - length(f)
+	} else if before.brokeOff() { // Its positions may reach past what the record has of it.
+		hole = min(hole, f.Begin.Sub(last.Begin)-time.Duration(before.Placed.Ms)*time.Millisecond)
 	}
 	byTime, number := uint64(max(hole+each/2, 0)/each), numberAfter(last, f)
 	count := min(number-last.Number-1, byTime)
@@ -113,7 +115,7 @@ func (h *history) missingAfter(before *entry, f *playlist.UploadFile, arrived ti
 	case resets: // Its numbers may be a clock's seconds, and the file only late.
 		count = min(count, uint64(max(namedSeconds(last, f)-each/2, 0)/each))
 	}
-	if (hole - hole.Round(each)).Abs() <= tolerance(f) {
+	if (hole - hole.Round(each)).Abs() <= tolerance(f) && tookTime(hole, silence) {
 		count = h.withWholeLaps(count, byTime)
 	}
 	// A sender whose numbers and timestamps have both jumped cannot have lost more than it had the time to send.

@@ -21,4 +21,14 @@ The times come from the earliest that any file on record has shown, since the la
 
 **Tests.** `TestARetryThatHasTheNextNumberAgainIsNotListedAgain`, and `TestUploadsWhoseNumbersWrapWithinAnOutageKeepTheirOrderAndTheirCount`, of which 43 of 120 runs failed before. It also showed one gap too many after a streamed file whose owner had changed, which is mended.
 
+**What the fix broke,** as the next tester found.
+
+| Showed | Mended by | Test |
+|---|---|---|
+| After a stall of a lap or more, four files of the backlog got 410 | Laps are lost only in a silence as long. A hole that only silence shows takes only files that came before its end | `TestABacklogOfALapOrMoreIsListedWholeThoughTimestampsAreReset` |
+| Timestamps that leapt and returned were taken for a hole | A hole must have taken its time | `TestTimestampsThatLeapAndReturnMakeNoHoleThoughNumbersWrap` |
+
+Two older faults showed too. A still picture stopped at its second wrap: `TestAStillPictureIsListedLapAfterLap`. And in one run of the simulation, a streamed file just before a wrap got two gaps, since its hole was counted from the last frame on record, and not from its position's end.
+A stall of just one lap still gets a lap of gaps, before all of its files. When the first comes, it looks like the loss of that lap.
+
 **Cost.** A film that loops with just the length of a lap, under reset timestamps, is taken for retries unless its first repeat is punctual. That one waits 1.3 s.
