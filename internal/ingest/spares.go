@@ -80,6 +80,14 @@ func (all spareSegments) from(at, nextDue time.Time) spareSegments {
 	return nil
 }
 
+// wholeFrom is from, but cuts nothing anew.
+func (all spareSegments) wholeFrom(at, nextDue time.Time) spareSegments {
+	for skip := all.offsetOf(at, nextDue); len(all) > 0 && skip >= all[0].length(); {
+		skip, all = skip-all[0].length(), all[1:]
+	}
+	return all.since(time.Now().Add(-spareLife))
+}
+
 // offsetOf returns how far into the segments the frame is that was due at a time. Only the end of a burst shows when its start was due.
 func (all spareSegments) offsetOf(at, nextDue time.Time) (offset time.Duration) {
 	for _, c := range slices.Backward(all) {

@@ -32,6 +32,8 @@ const (
 	maxSpent = playlist.MaxAhead
 	// A standby is previewed at each discontinuity, and after previewEvery segments, since the channel's caps may change.
 	previewEvery = 30
+	// A primary that needs a segment which begins with a keyframe waits for one, if it has had any within keyframeWait.
+	keyframeWait = 12 * time.Second
 	// A burst has been read once input has been awaited for burstOver.
 	burstOver = 30 * time.Millisecond
 )
@@ -149,10 +151,7 @@ func (b *Broadcast) changeRole(betweenBursts bool) error {
 	if betweenBursts && b.uncut.due.Add(b.uncut.length).After(cue.From) {
 		b.endSegment() // Or the end of the burst would wait for the next.
 	}
-	spares := b.standby.spares.since(cue.at.Add(-standby.Pause))
-	if !cue.From.IsZero() {
-		spares = b.standby.spares.from(cue.From, b.uncut.due)
-	}
+	spares := b.sparesFor(cue)
 	if len(spares) == 0 {
 		return nil
 	}
@@ -173,6 +172,25 @@ func (b *Broadcast) changeRole(betweenBursts bool) error {
 	}
 	return nil
 }
+
+// sparesFor returns the segments to go on air with, or none if the next must be waited for.
+func (b *Broadcast) sparesFor(cue *datedCue) spareSegments {
+	s := &b.standby
+	switch {
+	case cue.From.IsZero():
+		return s.spares.since(cue.at.Add(-standby.Pause))
+	case !cue.NeedsKeyframe:
+		return s.spares.from(cue.From, b.uncut.due)
+	}
+	whole := s.spares.wholeFrom(cue.From, b.uncut.due)
+	recent := slices.Concat(s.spent, s.spares).since(cue.at.Add(-keyframeWait))
+	if cue.Reason == playlist.Failback && len(whole) > 0 && !beginsWithKeyframe(whole[0]) && slices.ContainsFunc(recent, beginsWithKeyframe) {
+		return nil
+	}
+	return whole
+}
+
+func beginsWithKeyframe(c datedChunk) bool { return c.Header.LeadIn == 0 }
 
 // gapsBefore counts the positions that are owed for video which only the standby had, and which is too old to list.
 func (b *Broadcast) gapsBefore(listable spareSegments, cue *standby.Cue) int {

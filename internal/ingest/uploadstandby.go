@@ -89,6 +89,9 @@ func (s *Server) standbyStatus(ctx context.Context, r Request, u *UploadStandby)
 func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f *StandbyFile) (*Broadcast, error) {
 	return s.begin(ctx, r, func(b *Broadcast) error {
 		needed := min(max(f.Arrived.Sub(cue.From), millis(minCostMs)), f.Length)
+		if cue.NeedsKeyframe {
+			needed = f.Length
+		}
 		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.Arrived.Add(-needed).UnixMilli()
 		if r.RefuseFailback(cue.Reason) != nil {
 			return errUploadStandsBy

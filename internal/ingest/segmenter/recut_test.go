@@ -6,12 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
-	"github.com/tombola-live/tombola/internal/worker/engine"
-	"github.com/tombola-live/tombola/proof"
 )
 
 func wholeChunks(segments []segment) (chunks []segmenter.Chunk) {
@@ -98,22 +93,4 @@ func TestSegmentsWithPausesMutesAndJumpsAreCutAnewWithoutLoss(t *testing.T) {
 			}
 		}
 	}
-}
-
-// That engine decodes nothing, so it can only leave the pre-roll out. After a switch of encoders, no player has had that.
-func TestTheBuiltinEnginesCopyOfAFirstSegmentBeginsWithAKeyframe(t *testing.T) {
-	t.Parallel()
-	if knownbug.Fails(t, "it cannot be decoded") {
-		return
-	}
-	first := segmenter.Recut(wholeChunks(cut(t, shoot(t, 30, pyramid).withSound(1, 0)).segments[:1]), 700, false)[0]
-	source, err := engine.Expect(engine.Builtin, &proof.Source{DurationMs: first.Ms, LeadIn: first.Header.LeadIn, Frames: first.Frames, Discontinuity: true}, first.Data)
-	require.NoError(t, err)
-	builtin, err := engine.New(&identity.Network{Engine: engine.Builtin})
-	require.NoError(t, err)
-	output, err := engine.Run(t.Context(), builtin, source, proof.DefaultLadder()[0])
-	require.NoError(t, err)
-	info, err := mpegts.Scan(output)
-	require.NoError(t, err)
-	require.True(t, info.Video.Units[0].Key, "it cannot be decoded")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -58,7 +59,7 @@ func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
 
 // cue tells a standby with this flow to go on from a channel's video that ends then.
 func (w *Watch) cue(reason playlist.Reason, f *Flow, s *pb.AirStatus, end time.Time) *Cue {
-	c := &Cue{Reason: reason, Replaces: s.Broadcast, AfterBurst: f.Burst > 0 || f.Silent > Pause}
+	c := &Cue{Reason: reason, Replaces: s.Broadcast, NeedsKeyframe: s.NeedsKeyframe, AfterBurst: f.Burst > 0 || f.Silent > Pause}
 	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
 		return c
 	}
@@ -66,14 +67,21 @@ func (w *Watch) cue(reason playlist.Reason, f *Flow, s *pb.AirStatus, end time.T
 	if c.From = end.Add(-overlap); s.BurstMs > 0 {
 		c.From = c.From.Add(-moreAfterBursts)
 	}
-	if f.Burst > 0 {
+	if s.NeedsKeyframe { // The way back to the segment's start adds up to 2 s.
+		c.From = c.From.Add(overlap - ReportEvery)
+	} else if f.Burst > 0 {
 		c.From = c.From.Add(lessBeforeBursts)
 	}
 	return c
 }
 
 // justEndedSegment reports whether the sender on air can be replaced before it ends another, which viewers would then see twice.
-func justEndedSegment(s *pb.AirStatus) bool { return ms(s.SinceSegmentMs) <= overlap+ReportEvery }
+func justEndedSegment(s *pb.AirStatus) bool {
+	if s.NeedsKeyframe { // With so short an overlap, the standby's own segment may end that late.
+		return ms(s.SinceSegmentMs) <= deadlines.SegmentLength-ReportEvery
+	}
+	return ms(s.SinceSegmentMs) <= overlap+ReportEvery
+}
 
 // ObserveUpload is Observe for an uploader that a backup has replaced. It has one file in hand, whose first frame was due at a time,
 // and has been steady for so long. If there is no cue, mayCome says whether the backup's next segments could bring one.

@@ -82,6 +82,30 @@ func TestWhatAStandbyHadInAnOutageIsListedOrAGap(t *testing.T) {
 	}
 }
 
+// That engine leaves a pre-roll out, and hls.js can stop for good at a broadcast that begins between keyframes.
+func TestWithTheBuiltinEngineASwitchBeginsAtAKeyframe(t *testing.T) {
+	for seed := range *seeds {
+		withPair(t, stream, stream, seed, func(s *story) {
+			s.builtinEngine.Store(true)
+			lasting(10*time.Second, s.primary.awaitsKeyframe.Store)
+			s.requireOnAir(s.backup)
+			time.Sleep(30 * time.Second)
+			s.requireOnAir(s.primary)
+			require.Zero(s.t, s.lostVideo())
+			listed, _ := s.history()
+			for _, l := range listed {
+				require.Zero(s.t, l.from%segmentLength)
+			}
+		})
+	}
+}
+
+func TestWithTheBuiltinEngineASwitchRepeatsAtMostTwoSeconds(t *testing.T) {
+	if !knownbug.Fails(t, "too much was shown twice") {
+		atEveryPhase(t, relay(segmentLength), func(e *encoder) { e.builtinEngine.Store(true); crash(e) })
+	}
+}
+
 // No node can tell the marked stories below from others that need the opposite. See journal/decisions/ingest/where-a-standby-begins.md.
 
 func TestAFailoverFromADeadUploaderOfLongFilesLosesNoVideo(t *testing.T) {

@@ -40,6 +40,7 @@ type network struct {
 	encoders []*encoder
 	// down is an outage of the ledger, and broke a lack of funds.
 	down, broke, rotated atomic.Bool
+	builtinEngine        atomic.Bool
 
 	mu         sync.Mutex
 	machine    *playlist.Machine
@@ -160,6 +161,9 @@ func (e *encoder) report(_ context.Context, all *pb.EncoderReports) (*pb.AirStat
 	defer e.mu.Unlock()
 	e.apply()
 	if statuses := e.roster.Take(time.Now(), e.machine, all.Reports); !e.losesAnswers.Load() {
+		for _, status := range statuses {
+			status.NeedsKeyframe = e.builtinEngine.Load()
+		}
 		return &pb.AirStatuses{Statuses: statuses}, nil
 	}
 	return nil, ingest.ErrUnavailable

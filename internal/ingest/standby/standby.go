@@ -161,6 +161,8 @@ type Cue struct {
 	// The channel's video ends before position Next, with a frame that was due no later than Shown.
 	Next  proof.Position
 	Shown time.Time
+	// NeedsKeyframe says that it may not begin within a segment.
+	NeedsKeyframe bool
 	// AfterBurst says that it must first read to the end of a burst, which alone shows when the frames in that were due.
 	AfterBurst bool
 }

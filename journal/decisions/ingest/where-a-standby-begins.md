@@ -55,8 +55,9 @@ In each row, the two histories bring every node the same bytes at the same times
 ## Costs
 
 - Up to three segments of a switch begin between keyframes. Workers decode their pre-roll, and `source` lists its substitute for them.
-- The builtin engine decodes nothing, so its first segment plays only from its next keyframe. Four stock players went on in each of four runs, but video.js skipped 2 s more than the others. `TestTheBuiltinEnginesCopyOfAFirstSegmentBeginsWithAKeyframe` is marked. To begin at a keyframe would repeat up to a keyframe interval more.
+- The builtin engine decodes nothing, so a broadcast that begins between keyframes plays only from the next. That was first accepted, since four stock players went on in four runs. Then hls.js stopped for good in a full test run.
+  Gateways now say when that is the engine, and a standby then begins with a whole segment, from 0.25 s before the end: `TestWithTheBuiltinEngineASwitchBeginsAtAKeyframe`. That can repeat 2.25 s, or 3 s after a relay, and the segment can be too old after a dead uploader. `TestWithTheBuiltinEngineASwitchRepeatsAtMostTwoSeconds` is marked.
 - A first segment can be as short as 0.2 s. A switch copies the spares twice.
 - A relay that is 2 to 4 s behind used to lose nothing when it crashed, by luck of the 6 s that were repeated. It now loses the excess over 1.75 s.
 - An uploader's first long file, after short ones, costs two discontinuities, and its files get 503 for 20 s. It keeps no spares, so if the backup falls silent in that time, up to 5 s are lost.
-- Reports have two more fields, and statuses five. None is logged. Beside the last release, a standby goes by the primary's silence.
+- Reports have two more fields, and statuses six. None is logged. Beside the last release, a standby goes by the primary's silence.

@@ -291,8 +291,10 @@ type AirStatus struct {
 	LastSegmentsMs []uint32 `protobuf:"varint,25,rep,packed,name=last_segments_ms,json=lastSegmentsMs" json:"last_segments_ms,omitempty"`
 	// Its uploader has been sending only short files, or is sending one as it is made.
 	FrequentUploads bool `protobuf:"varint,26,opt,name=frequent_uploads,json=frequentUploads" json:"frequent_uploads,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A gateway's word that the network's engine decodes nothing, so that a broadcast can be played only if it begins with a keyframe.
+	NeedsKeyframe bool `protobuf:"varint,27,opt,name=needs_keyframe,json=needsKeyframe" json:"needs_keyframe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AirStatus) Reset() {
@@ -507,6 +509,13 @@ func (x *AirStatus) GetFrequentUploads() bool {
 	return false
 }
 
+func (x *AirStatus) GetNeedsKeyframe() bool {
+	if x != nil {
+		return x.NeedsKeyframe
+	}
+	return false
+}
+
 // AirStatuses answers EncoderReports. It has one for each standby's report and each question, unless its group did not answer.
 type AirStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -577,7 +586,7 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
 	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xcd\x06\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xf4\x06\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -608,7 +617,8 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x10since_cut_due_ms\x18\x17 \x01(\rR\rsinceCutDueMs\x12!\n" +
 	"\fvideo_before\x18\x18 \x01(\x04R\vvideoBefore\x12(\n" +
 	"\x10last_segments_ms\x18\x19 \x03(\rR\x0elastSegmentsMs\x12)\n" +
-	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\"I\n" +
+	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\x12%\n" +
+	"\x0eneeds_keyframe\x18\x1b \x01(\bR\rneedsKeyframe\"I\n" +
 	"\vAirStatuses\x12:\n" +
 	"\bstatuses\x18\x01 \x03(\v2\x1e.tombola.playlist.v1.AirStatusR\bstatusesBKZBgithub.com/tombola-live/tombola/api/tombola/playlist/v1;playlistv1\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 

@@ -1,0 +1,17 @@
+package gateway
+
+import (
+	"context"
+
+	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+)
+
+// reportEncoders passes reports on to the playlist groups, and adds to their answers what a standby must know of the engine.
+func (g *gateway) reportEncoders(ctx context.Context, reports *pb.EncoderReports) (*pb.AirStatuses, error) {
+	answer, err := g.Playlists.ReportEncoders(ctx, reports)
+	for _, status := range answer.GetStatuses() {
+		status.NeedsKeyframe = g.Network.Engine == engine.Builtin
+	}
+	return answer, err
+}
