@@ -8,6 +8,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // These tests have an uploader whose keyframe is late. Until its next file comes, it looks just like a dead one.
@@ -76,5 +77,19 @@ func TestNoStandbyFencesAnUploaderThatSendsShortFilesInBatches(t *testing.T) {
 		n.connectAs(stream, "backup", backup)
 		time.Sleep(time.Minute)
 		n.requireStarts("primary")
+	})
+}
+
+// It keeps no spares, so the files that it sent while that silence was being timed have been refused.
+func TestAReplacedUploaderLosesNoVideoIfItsBackupFallsSilent(t *testing.T) {
+	if knownbug.Fails(t, videoWasLost) {
+		return
+	}
+	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {
+		lasting(8*time.Second, s.primary.awaitsKeyframe.Store)
+		time.Sleep(5 * time.Second)
+		s.backup.cutOff.Store(true)
+		time.Sleep(20 * time.Second)
+		require.Zero(s.t, s.lostVideo(), videoWasLost)
 	})
 }
