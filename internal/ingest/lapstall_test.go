@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // sendInLaps uploads files one after another, none before its time, with numbers that wrap at 4.
@@ -48,4 +50,21 @@ func TestAStillPictureIsListedLapAfterLap(t *testing.T) {
 	const files = 24
 	still := func(i int) []byte { return lossySender{resetsClock: true}.file(min(i, 1)) }
 	sendInLaps(t, files, punctually, still, func(u *uploads) { assert.Equal(t, positionsBut(files), u.positions()) })
+}
+
+// See journal/bugs/uploads/fault-outlasts-a-lap.md, for this test and the next.
+func TestALoopThatRepeatsItsVeryFirstFileIsListedLapAfterLap(t *testing.T) {
+	const symptom, files = "its second lap was taken for retries", 12
+	if !knownbug.Fails(t, symptom) {
+		loop := func(i int) []byte { return lossySender{resetsClock: true}.file(i % 2) }
+		sendInLaps(t, files, punctually, loop, func(u *uploads) { assert.Len(t, u.positions(), files, symptom) })
+	}
+}
+
+func TestAStallOfJustOneLapMakesNoGaps(t *testing.T) {
+	const symptom, files = "the stall was taken for a lost lap", 12
+	if !knownbug.Fails(t, symptom) {
+		second := func(i int) int { return 2*i + i/7*8 }
+		sendInLaps(t, files, second, lossySender{resetsClock: true}.file, func(u *uploads) { assert.Equal(t, positionsBut(files), u.positions(), symptom) })
+	}
 }

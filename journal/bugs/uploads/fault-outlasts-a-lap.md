@@ -29,6 +29,7 @@ The times come from the earliest that any file on record has shown, since the la
 | Timestamps that leapt and returned were taken for a hole | A hole must have taken its time | `TestTimestampsThatLeapAndReturnMakeNoHoleThoughNumbersWrap` |
 
 Two older faults showed too. A still picture stopped at its second wrap: `TestAStillPictureIsListedLapAfterLap`. And in one run of the simulation, a streamed file just before a wrap got two gaps, since its hole was counted from the last frame on record, and not from its position's end.
-A stall of just one lap still gets a lap of gaps, before all of its files. When the first comes, it looks like the loss of that lap.
+A stall of just one lap still gets a lap of gaps, before all of its files. When the first comes, it looks like the loss of that lap. `TestAStallOfJustOneLapMakesNoGaps` is marked.
+So is `TestALoopThatRepeatsItsVeryFirstFileIsListedLapAfterLap`: such a sender never shows a wrap, since its second lap is its first, byte for byte. We did not try to mend that.
 
 **Cost.** A film that loops with just the length of a lap, under reset timestamps, is taken for retries unless its first repeat is punctual. That one waits 1.3 s.
