@@ -63,6 +63,21 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 			held.refused(4, http.StatusConflict)
 			return nil
 		},
+		"though the files of an outage are judged newest first": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(24 * time.Second)
+			u.refused(15, http.StatusConflict)
+			u.refused(6, http.StatusConflict)
+			return nil
+		},
+		"until it pauses, though its numbers count seconds": func(u, _ *uploads) []int {
+			u.group.order()
+			u.refused(3, http.StatusConflict)
+			time.Sleep(24 * time.Second)
+			u.ok(3+24, piece(15, 2000))
+			return []int{15}
+		},
 		"though its gateway restarts": func(u, _ *uploads) []int {
 			u.group.order()
 			for number := 3; number < 30; number++ {

@@ -170,7 +170,8 @@ func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outs
 	for _, o := range h.outsiders {
 		// An id is enough, unless it is on air again or begins anew.
 		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		if (byID || o.mayHaveMade(f, now) || o.ordered && o.skipsTo(f)) && (found == nil || o.fitsBetter(f, found)) {
+		goesOn := o.ordered && (o.skipsTo(f) || cursor == nil && o.hasPassed(f))
+		if (byID || goesOn || o.mayHaveMade(f, now)) && (found == nil || o.fitsBetter(f, found)) {
 			found = o
 		}
 	}

@@ -44,16 +44,25 @@ func (o *outsider) skipsTo(f *playlist.UploadFile) bool {
 	return f.Number > o.last.Number+1 && f.Number < largestCount && comesAfter(&o.last, f)
 }
 
+// hasPassed reports whether a file lies among those that the outsider has made since it lost the channel. After an outage they are judged in any order.
+func (o *outsider) hasPassed(f *playlist.UploadFile) bool {
+	return comesAfter(&o.from, f) && comesAfter(f, &o.last)
+}
+
 // pauseBefore returns how long the outsider can have rested before it made a file.
 func (o *outsider) pauseBefore(f *playlist.UploadFile, arrived time.Time) time.Duration {
+	unheard, passed, made := arrived.Sub(o.heard), arrived.Sub(o.lastCame), f.Begin.Sub(o.last.End)
 	if !o.skipsTo(f) {
-		return arrived.Sub(o.heard)
+		return unheard
 	}
-	made := f.Begin.Sub(o.last.End)
+	counted := time.Duration(f.Number-o.last.Number-1) * length(&o.last)
+	if countsSeconds := counted > max(passed, made)*3/2; countsSeconds {
+		return unheard
+	}
 	if resetsClock(&o.last, f) {
-		made = time.Duration(f.Number-o.last.Number-1) * length(&o.last)
+		made = counted
 	}
-	return min(arrived.Sub(o.heard), arrived.Sub(o.lastCame)-made)
+	return min(unheard, passed-made)
 }
 
 // Ended remembers the uploaders that have gone on after an order. It can outlive a Server, since a restored playlist group has forgotten them.

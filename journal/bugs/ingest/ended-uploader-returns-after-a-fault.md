@@ -15,7 +15,8 @@ A restarted gateway knew only the last file from before the order, and took one 
 **Tests.** Three new stories of `TestAnOrderKeepsOutAnUploaderThatJustGoesOn` failed before the fix.
 
 My first fix passed those and failed on real processes. It timed a file from when it was judged, and files wait out an outage in the gateway. A fourth story covers that.
+A second tester then found two more faults, each now a story. Files that had waited were judged newest first, and one over 10 s older was listed. And my fix kept off, for good, a sender that had truly paused but names its files by the time of day. Numbers that rise faster than files can have been made now prove nothing.
 
-**What stays.** Files that are numbered by the date run on while their sender rests, so for those an outage is still a pause. So is a restore that the gateway's process does not outlive. `rotate-key` and `suspend` hold through both.
+**What stays.** Numbers that follow the clock run on while their sender rests, and numbers that wrap show nothing, so for those an outage is still a pause. With wrapped numbers and reset timestamps, the next 0 is a restart to all appearances. So is a restore that the gateway's process does not outlive. `rotate-key` and `suspend` hold through both.
 
 **Cost.** Under a kilobyte for a day, for each channel whose uploader goes on after an order.
