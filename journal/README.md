@@ -34,6 +34,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Listing what has failed a check](decisions/checks/failed-checks.md)
 - [Holding a convict's bond](decisions/checks/held-bonds.md)
 - [Holding parts, so that the playlist does not show the sample](decisions/checks/holding-parts.md)
+- [What a cheat gets while no referee is there](decisions/checks/no-referee.md)
 - [Could low latency do without reruns after showing?](decisions/checks/no-reruns.md)
 - [One conviction for each cheat](decisions/checks/one-conviction.md)
 - [Signed parts of a segment](decisions/checks/signed-parts.md)
@@ -89,6 +90,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Uploads have one owner and one cursor](decisions/ingest/upload-owner.md)
 - [What an encoder can still lose](decisions/ingest/what-an-encoder-can-still-lose.md)
 - [What the manual and the audit still excuse about the 6 s, and why](decisions/ingest/what-the-deadline-still-excuses.md)
+- [A standby begins a second before the channel's video ends](decisions/ingest/where-a-standby-begins.md)
 
 ### Lab
 
@@ -138,6 +140,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 - [The baseline for streaming: whole segments](decisions/measurements/baseline-whole-segments.md)
 - [The baseline](decisions/measurements/baseline.md) *(replaced)*
+- [Do cheats do better than on `f416694f`?](decisions/measurements/cheats-before-and-after.md)
 - [What the fixes since `21d8135` cost](decisions/measurements/cost-of-the-fixes.md)
 - [What the fund, the archive and the new formats cost](decisions/measurements/cost-of-the-new-mechanisms.md)
 - [What the fixes since `f416694f` cost](decisions/measurements/cost-of-version-7.md)
@@ -181,6 +184,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [What an operator can check](decisions/payments/operators-records.md)
 - [A dry account pledges its void ticket for an advance](decisions/payments/pledges.md) *(replaced in part)*
 - [Prices by CPU, and sources that are refused](decisions/payments/prices.md)
+- [The audit excuses no new second purchase](decisions/payments/second-purchases.md)
 - [How a worker keeps its tickets](decisions/payments/ticket-log.md)
 - [Books of tickets, with exactly one winner](decisions/payments/tickets.md)
 - [Results that wait unread](decisions/payments/unread-results.md) *(replaced)*
@@ -301,6 +305,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Two workers that overstated their speed got a channel's jobs and all their checks](bugs/checks/boasting-pair-captures-checks.md)
 - [An unfinished check was forgotten while the referee was busy](bugs/checks/busy-referee-drops-doubts.md)
 - [Caches kept withdrawn video](bugs/checks/caches-keep-withdrawn-video.md)
+- [With no referee, one cheat made gaps for as long as that lasted](bugs/checks/cheat-makes-gaps-while-no-referee.md)
 - [A second referee could bar an output that the first had cleared](bugs/checks/cleared-then-rejected.md)
 - [Clips kept withdrawn video](bugs/checks/clips-keep-withdrawn-video.md)
 - [A source whose colour changed convicted nobody](bugs/checks/colour-change-convicts-nobody.md)
@@ -328,11 +333,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A listing committed after its own check had failed](bugs/checks/listing-commits-after-finding.md)
 - [The longest way of a ban took over 10 s](bugs/checks/longest-way-of-a-ban.md)
 - [A look back died with its gateway](bugs/checks/look-back-dies-with-its-gateway.md)
+- [An output was listed on one worker's word, though a lost copy differed](bugs/checks/lost-copy-leaves-one-workers-word.md)
 - [The MP4 of a clip with nothing left got 503 for good](bugs/checks/mp4-of-a-withdrawn-clip-gets-503.md)
 - [Two nodes that lacked disputes vouched for each other](bugs/checks/new-node-serves-without-disputes.md)
 - [An open group of H.264 with zeros convicted nobody](bugs/checks/open-group-convicts-nobody.md)
 - [A restart of the ledger lost a conviction's evidence](bugs/checks/outage-loses-a-convictions-evidence.md)
 - [A gateway that restarted a day later deleted its unfiled disputes](bugs/checks/outbox-dropped-by-wrong-clock.md)
+- [Passing over the accused handed a ring every job](bugs/checks/passing-over-hands-a-ring-every-job.md)
 - [Nothing could withdraw video from a channel without parts](bugs/checks/plain-channels-keep-refuted-video.md)
 - [A publisher's word could waive a check](bugs/checks/publishers-word-waives-check.md)
 - [A referee whose disk stalled banned nobody](bugs/checks/referee-disk-delays-ban.md)
@@ -353,6 +360,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [An unfinished check was forgotten after 30 s without a referee](bugs/checks/unfinished-check-frees-cheat.md)
 - [A doubt that lost its evidence barred honest bytes](bugs/checks/unheard-doubt-bars-bytes.md)
 - [A verdict stays at a gateway that is cut off from the ledger](bugs/checks/verdict-stays-at-a-cut-off-gateway.md)
+- [A verdict on a whole withdrew its right parts](bugs/checks/verdict-withdraws-right-parts.md)
+- [The evidence of a conviction that waited left the archive](bugs/checks/waiting-convictions-evidence-leaves-the-archive.md)
 
 ### Ingest
 
@@ -363,17 +372,22 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The manual's balancer cut the encoders of a draining gateway](bugs/ingest/balancer-cuts-draining-encoder.md)
 - [A stream over its cap took the channel, or escaped the cap](bugs/ingest/burst-takes-channel.md)
 - [A cap on the bitrate put a publisher seconds behind](bugs/ingest/capped-publisher-falls-behind.md)
+- [A publisher on a congested uplink was dropped, and did not stand by](bugs/ingest/congested-publisher-is-dropped.md)
 - [An old ingest unit that crashed took the ports back](bugs/ingest/crashed-unit-takes-the-ports-back.md)
 - [A dead connection took the channel from the live one](bugs/ingest/dead-connection-takes-channel.md)
 - [Segments that could not begin a broadcast left a hole with no gap](bugs/ingest/dropped-first-segments-get-no-gap.md)
 - [`end` missed some senders, and stopped others](bugs/ingest/end-misses-a-broadcast.md)
 - [A segment was listed after `channel end` had returned](bugs/ingest/end-misses-a-start-at-the-webhook.md)
+- [An uploader that `channel end` took off the air came back after a fault](bugs/ingest/ended-uploader-returns-after-a-fault.md)
 - [A failover from a dead publisher lost up to 1.6 s of video](bugs/ingest/failover-from-a-dead-publisher-loses-video.md)
-- [A failover from a dead uploader loses video](bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
+- [A failover from a dead uploader lost video](bugs/ingest/failover-from-a-dead-uploader-loses-video.md)
 - [A switch from a sender with more latency lost frames](bugs/ingest/failover-from-srt-loses-frames.md)
+- [A failover in an outage left the backup's segments with no gaps](bugs/ingest/failover-in-an-outage-makes-no-gaps.md)
 - [A finish beside a standby that could not start was announced as lost](bugs/ingest/finish-beside-a-stuck-standby-is-lost.md)
+- [A frozen relay's last burst was never listed](bugs/ingest/frozen-relay-loses-its-last-burst.md)
 - [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
+- [A good stream key got a final 401 in the first seconds of an outage](bugs/ingest/good-key-gets-401-in-an-outage.md)
 - [An auth webhook that hung held an encoder for 10 s, where the manual said 5](bugs/ingest/hanging-auth-webhook-holds-an-encoder.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
@@ -422,7 +436,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A standby was previewed only once](bugs/ingest/standby-previewed-once.md)
 - [A standby that had missed one answer never went on air](bugs/ingest/standby-that-missed-an-answer.md)
 - [A stream whose start waited for the ledger was listed up to 12 s late](bugs/ingest/start-in-outage-lists-late.md)
+- [After a stop, a backup repeats an SRT primary's latency buffer](bugs/ingest/stop-repeats-the-latency-buffer.md)
 - [After a stall of its uplink, a stream's segments were listed over 6 s after they came](bugs/ingest/stream-stays-behind-after-a-stall.md)
+- [A switch of encoders showed up to 7 s twice](bugs/ingest/switch-repeats-too-much.md)
 - [A switch from or to a sender in bursts lost video](bugs/ingest/switches-of-relays-lose-video.md)
 - [A take-over sent an encoder to a closed port](bugs/ingest/take-over-sends-encoder-to-closed-port.md)
 - [An SRT caller that answered no ACK grew its process without bound](bugs/ingest/unanswered-acks-grow-the-process.md)
@@ -435,10 +451,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Some failed writes ended a ledger node with a stack trace](bugs/ledger/failed-write-stack-trace.md)
 - [A follower whose disk had hung said that it served](bugs/ledger/follower-with-hung-disk.md)
 - [A new ledger's last node told staff to move folders away](bugs/ledger/founding-node-calls-others-strangers.md)
+- [After a cut, a gap waited a second for its gateway to reconnect](bugs/ledger/gap-waits-for-a-slow-dial.md)
 - [A leader hands its groups to a follower whose link is full](bugs/ledger/handback-to-full-link.md)
 - [One peer with a hung disk kept an empty ledger node from serving](bugs/ledger/hung-peer-keeps-node-waiting.md)
 - [A large command caused elections for ever on a slow link](bugs/ledger/large-command-causes-elections.md)
 - [A large snapshot never reached a node with an empty disk](bugs/ledger/large-snapshot-never-arrives.md)
+- [A `ledger add` that was given up undid a later `ledger remove`](bugs/ledger/late-change-of-members.md)
 - [After a restart with the clocks behind, a gap could be 4 s late](bugs/ledger/late-gap-after-a-restart-with-wrong-clocks.md)
 - [Gaps came after their 6 s](bugs/ledger/late-gaps.md)
 - [A leader whose link was full kept the lead](bugs/ledger/leader-on-a-full-link.md)
@@ -453,8 +471,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A peer that was paused in mid-copy kept a node from serving](bugs/ledger/paused-peer-holds-up-node.md)
 - [A read just after an outage showed an overdue position undecided](bugs/ledger/read-overtakes-a-waiting-note.md)
 - [After an outage, a read overtook another gateway's note](bugs/ledger/read-overtakes-another-gateways-note.md)
+- [After an outage, reads overtook the notes that a busy ledger was slow to take](bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md)
 - [Moving every ledger node took the network down](bugs/ledger/replace-all-ledger-nodes.md)
 - [Replicas numbered one moment's notices differently](bugs/ledger/replicas-number-notices-differently.md)
+- [Another admin's repeat of `fund approve` paid again after an upgrade](bugs/ledger/review-repeated-across-finalize.md)
 - [A leader whose log was not read stopped the network](bugs/ledger/stalled-log-stops-network.md)
 - [A header with no date makes its gap late](bugs/ledger/undated-header-makes-a-late-gap.md)
 - [An owner grew every node with fields that no build knows](bugs/ledger/unknown-fields-bloat.md)
@@ -508,7 +528,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A result that was handed in late went unpaid if its account had run dry](bugs/payments/handed-in-result-finds-account-dry.md) *(replaced in part)*
 - [Jobs started up to 4 s after a suspension](bugs/payments/jobs-after-a-suspension.md)
 - [A result after its listing: work, or a copy?](bugs/payments/late-result-or-copy.md)
+- [A `fund trust` that had timed out undid a later `fund distrust`](bugs/payments/late-trust-undoes-a-distrust.md)
 - [An operator that lowered its rate had its own worker decline jobs](bugs/payments/lower-rate-declines-jobs.md)
+- [A gateway on an old disk paid a late result twice](bugs/payments/old-debt-file-pays-twice.md)
 - [Work that is paid for can become a gap](bugs/payments/paid-for-and-not-listed.md) *(replaced in part)*
 - [Prizes that awaited their charge raised the limit on refunds](bugs/payments/pending-prizes-raise-the-limit.md)
 - [A publisher could hide video from its usage](bugs/payments/publisher-hides-video-from-usage.md)
@@ -568,6 +590,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A clip's MP4 passed over the source](bugs/recording/mp4-passes-over-the-source.md)
 - [Recorders never caught up after an outage of the store](bugs/recording/never-catching-up.md)
 - [A small source's recording had no playlist](bugs/recording/no-index-for-substitutes.md)
+- [A flipped bit in a head of version 6 was believed](bugs/recording/old-heads-have-no-checksum.md)
 - [Recorders with an old network file were not found](bugs/recording/old-network-file.md)
 - [A store that came back older left holes that showed as no gaps](bugs/recording/older-store.md)
 - [A ready recording of only gaps had no playlist](bugs/recording/only-gaps.md)
@@ -582,11 +605,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
 - [A segment on a recorder's disk was refused as damaged](bugs/recording/spooled-segment-read-as-damaged.md)
 - [A recording whose tracks changed stopped stock players](bugs/recording/tracks-change.md)
+- [A live recording got shorter in a split](bugs/recording/two-owners-in-a-split.md)
 - [One unanswered listing stopped all erasure](bugs/recording/unanswered-listing.md)
 - [`verify` failed a live playlist with withdrawn video](bugs/recording/verify-fails-withdrawn-video.md)
 - [`verify` passed a recording whose stand-ins were cut](bugs/recording/verify-misses-stand-ins.md)
 - [A bucket with versioning kept deleted video](bugs/recording/versioned-bucket.md)
 - [A viewer waited without end at a gateway that could not reach the recorder](bugs/recording/viewer-held-without-end.md)
+- [Withdrawn video came back in a live recording](bugs/recording/withdrawn-video-comes-back.md)
 
 ### Restores
 
@@ -594,6 +619,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A bond was paid out twice](bugs/restores/bond-paid-twice.md) *(replaced)*
 - [A restore gave a publisher's broadcast number to another encoder](bugs/restores/broadcast-numbers-after-restore.md)
 - [A channel that was entered again lost its recordings](bugs/restores/channel-entered-again-loses-recordings.md)
+- [Past a hole, a convict's operator withdrew the bond](bugs/restores/convict-withdraws-its-bond.md)
 - [A conviction was announced again after a restore](bugs/restores/conviction-announced-again.md)
 - [A customer with no money filled every node's change log](bugs/restores/customer-fills-change-log.md)
 - [A deleted channel came back with its key](bugs/restores/deleted-channel-comes-back.md)
@@ -610,8 +636,10 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A redo with a fuller log leaves deposit in the reserve](bugs/restores/fuller-log-mixes-deposit-and-reserve.md) *(replaced)*
 - [A withdrawal from the fund came back after a hole](bugs/restores/fund-withdrawal-comes-back.md)
 - [Gateways served the lost ledger's playlists](bugs/restores/gateways-serve-lost-playlists.md)
+- [Past a hole, a name lost staff's cap, or kept a lifted suspension](bugs/restores/hole-loses-what-a-name-inherits.md)
 - [A hung change log kept a node from stopping](bugs/restores/hung-change-log-blocks-stop.md)
 - [A hung change log holds up the money group's snapshots (open)](bugs/restores/hung-change-log-holds-snapshots.md) *(replaced)*
+- [The manual said that a restore takes a thief's stream keys away](bugs/restores/keyless-promised-too-much.md)
 - [A restore announced listed segments as gaps](bugs/restores/listed-segments-announced-as-gaps.md)
 - [A second restore redid what the first release had closed](bugs/restores/older-backup-revives-what-release-closed.md) *(replaced)*
 - [A redone overturn also pardoned a later verdict](bugs/restores/overturn-pardons-later-verdict.md) *(replaced)*
@@ -641,6 +669,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A restore dropped what it listed as carried over](bugs/restores/restore-drops-what-it-carried.md)
 - [A restored ledger forfeited a bond that staff had given back](bugs/restores/restore-forfeits-overturned-bond.md)
 - [A restore let a convicted cheat back in](bugs/restores/restore-forgets-bans.md) *(replaced)*
+- [After a whole restore, a recorded SRT connection went on air](bugs/restores/restore-forgets-sessions.md)
 - [A restore lost open disputes and convictions' evidence](bugs/restores/restore-loses-evidence.md)
 - [A restore lost the events that were waiting](bugs/restores/restore-loses-waiting-events.md)
 - [A restore put back engines, caps and settings in silence](bugs/restores/restore-reverts-engines-and-caps.md) *(replaced)*
@@ -653,11 +682,14 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A redo made the changes of an upgrade that staff had gone back from](bugs/restores/rollback-then-restore.md) *(replaced)*
 - [Gateways, workers and consoles kept what a restored ledger had forgotten](bugs/restores/running-through-a-restore.md)
 - [A hung change log on the leader stopped the network](bugs/restores/second-disk-stops-network.md)
+- [A second load started unpaused if a new machine led](bugs/restores/second-load-on-new-machines.md)
 - [A second restore erased a living channel's recordings](bugs/restores/second-restore-erases-recordings.md)
 - [A second restore brought back changes from before the first](bugs/restores/second-restore-replays-old-changes.md) *(replaced)*
 - [A woken gateway listed uploads a second time](bugs/restores/stale-uploads-reopen.md)
 - [After a redo, an operator's statement calls its prizes luck](bugs/restores/statement-after-redo.md) *(replaced)*
 - [After a restore was undone, a redo passed over all that followed](bugs/restores/undone-restore-voids-later-changes.md) *(replaced)*
+- [An upload that is retried across a restore is listed again](bugs/restores/upload-retried-across-a-restore.md)
+- [Usage past a hole was lost](bugs/restores/usage-past-a-hole.md)
 - [A restore dropped a verdict on a worker that had joined since the backup](bugs/restores/verdict-dropped-in-restore.md)
 - [A restore dropped a verdict on an engine that was approved since the backup](bugs/restores/verdict-dropped-on-a-new-engine.md)
 - [A ticket that had been voided could win after a restore](bugs/restores/void-ticket-wins-after-restore.md) *(replaced)*
@@ -721,6 +753,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A null account made a token for every account](bugs/staff/null-makes-a-token-for-everyone.md)
 - [A node on an old disk gave private video to a revoked key](bugs/staff/old-disk-gives-video-to-a-revoked-key.md)
 - [A deleted name escaped staff's limits](bugs/staff/old-name-escapes-limits.md)
+- [A playback token from before the upgrade outlived its admin](bugs/staff/old-playback-token-outlives-its-admin.md)
 - [A forgotten account's token reached the next account of that name](bugs/staff/old-token-reaches-new-account.md) *(replaced in part)*
 - [One customer's lists stalled the API for staff](bugs/staff/one-customer-stalls-api.md)
 - [A token that was made during its maker's revocation kept its name](bugs/staff/orphaned-token-holds-its-name.md)
@@ -739,6 +772,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Without the ledger, `worker status` said that it had earned 0](bugs/staff/status-says-earned-0.md)
 - [A mistyped upload URL showed the stream key in health and logs](bugs/staff/stream-key-in-health.md)
 - [An upgrade did not carry a channel's caps over to its account](bugs/staff/upgrade-drops-caps.md)
+- [A gateway that wakes gives video to a key that was revoked meanwhile](bugs/staff/waking-gateway-gives-video-to-a-revoked-key.md)
 - [One refused event left an alert firing](bugs/staff/webhook-failing-sticks.md)
 - [One silent connection to the auth webhook refused every broadcast](bugs/staff/webhook-https-dead-connection.md)
 - [One refused event held up a quarter of all channels' events](bugs/staff/webhook-one-event-blocks-all.md)
@@ -785,7 +819,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Sound stayed 0.5 to 3 s out of sync](bugs/timestamps/sound-stays-out-of-sync.md) *(replaced in part)*
 - [Sound that took back its own hole was lost past the next keyframe](bugs/timestamps/sound-takes-back-its-hole.md)
 - [Slides with sound got a discontinuity each, by RTMP](bugs/timestamps/stall-before-each-slide.md)
+- [Timestamps that stood still through a whole upload bunched its pictures](bugs/timestamps/still-timestamps-through-an-upload.md)
 - [Timestamps that repair cannot tell from others](bugs/timestamps/streams-that-look-like-others.md)
+- [Five tries at a step back that a pause hides](bugs/timestamps/tries-at-hidden-steps.md)
 - [Uploaded slides were shown late, or got a discontinuity](bugs/timestamps/uneven-slides-moved.md)
 - [A stray timestamp at an upload's end lost seconds of the stream](bugs/timestamps/upload-ends-in-stray.md)
 - [An upload's end filled time that its next file needed](bugs/timestamps/upload-fills-time-too-soon.md)
@@ -793,9 +829,12 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 
 ### Uploads
 
+- [The rest of a last file that broke off got no gap](bugs/uploads/broken-last-file-gets-no-gap.md)
+- [After a restore, the only uploader's closing playlist got 409](bugs/uploads/closing-playlist-refused-after-a-restore.md)
 - [A gateway that was cut off held an upload until it was too late to send elsewhere](bugs/uploads/cut-off-gateway-holds-upload.md)
 - [An uploader that was ended went on, and threw its successor off](bugs/uploads/ended-uploader-goes-on.md)
 - [A film that was uploaded faster than real time lost files](bugs/uploads/fast-uploader-runs-out-of-patience.md)
+- [When a fault outlasted a lap of wrapped numbers, files were listed twice or out of order](bugs/uploads/fault-outlasts-a-lap.md)
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
@@ -811,6 +850,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A running upload was put to the auth webhook again, and refused](bugs/uploads/moved-upload-is-put-to-the-webhook.md)
 - [Files that were named by the clock were lost at each new minute](bugs/uploads/names-by-the-clock.md)
 - [A waiting upload cut the one before it short](bugs/uploads/next-file-cuts-streamed-one-short.md)
+- [After an outage that was longer than the ledger had run, last files got no gaps](bugs/uploads/outage-longer-than-the-ledgers-life.md)
 - [A file that had been passed over was listed out of order](bugs/uploads/passed-file-comes-round-again.md)
 - [A punctual upload was told that it had not come in its turn](bugs/uploads/punctual-file-is-blamed.md)
 - [Uploads that were refused for funds became gaps long afterwards](bugs/uploads/refused-files-become-late-gaps.md)
@@ -854,6 +894,8 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A new channel's token opened a deleted channel's private video](bugs/viewers/a-namesakes-token.md)
 - [A cached 503 lost its headers](bugs/viewers/cache-503-without-cors.md)
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
+- [Chromium's own player died when it changed to the source](bugs/viewers/chromium-dies-at-the-source.md)
+- [Chromium's own player died if the encoder dropped as it started](bugs/viewers/chromium-dies-if-the-encoder-drops-early.md)
 - [Chromium's own player froze at a reconnect near a recording's end](bugs/viewers/chromium-freezes-near-a-recordings-end.md)
 - [Chromium's playlists lowered their discontinuity sequence](bugs/viewers/chromiums-discontinuity-sequence-fell.md)
 - [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
@@ -893,7 +935,9 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A repaired copy could land where no fetch looked](bugs/viewers/repaired-copy-out-of-reach.md)
 - [A revoked admin's playback token played on](bugs/viewers/revoked-admins-token-plays-on.md)
 - [A revoked token got parts that were made after its revocation](bugs/viewers/revoked-token-gets-later-parts.md)
+- [Among many slow gateways, the search for a listing outlasted its viewer](bugs/viewers/search-outlasts-its-viewer.md)
 - [Two kinds of segment stopped stock players](bugs/viewers/segments-that-stop-players.md)
+- [Senders could not connect while viewers dialled faster than a gateway accepted](bugs/viewers/senders-cannot-connect-in-a-flood.md)
 - [Silent video with one picture in a segment did not play](bugs/viewers/silent-slides-never-play.md)
 - [52 stalls a viewer-hour, against a target of 3](bugs/viewers/stalls-on-a-busy-host.md)
 - [Stock players that still stop](bugs/viewers/stock-players-that-still-stop.md)

@@ -115,7 +115,7 @@ func (h *history) missingAfter(before *entry, f *playlist.UploadFile, arrived ti
 	case resets: // Its numbers may be a clock's seconds, and the file only late.
 		count = min(count, uint64(max(namedSeconds(last, f)-each/2, 0)/each))
 	}
-	if (hole - hole.Round(each)).Abs() <= tolerance(f) && tookTime(hole, silence) {
+	if (hole-hole.Round(each)).Abs() <= tolerance(f) && tookTime(hole, silence) {
 		count = h.withWholeLaps(count, byTime)
 	}
 	// A sender whose numbers and timestamps have both jumped cannot have lost more than it had the time to send.
