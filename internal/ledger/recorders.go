@@ -28,7 +28,7 @@ func (s *service) Follow(ctx context.Context, r *pb.FollowRequest) (*pb.FollowRe
 	}
 	s.noteStore(ctx, r.Recorder)
 	reply := &pb.FollowResponse{Leading: s.node.Status(moneyGroup).Leading, Clock: uint64(s.playlists.MeanClock()), Silent: roster.Silent(s.roster.Recorders())}
-	reply.Node, reply.Members, reply.PresentMs = s.name, s.members().Members, roster.PresentMs(s.roster.Recorders())
+	reply.Node, reply.Members = s.name, s.members().Members
 	if r.WantsFeed {
 		reply.Feed, err = s.roster.Feed(recorder, s.machine, s.playlists)
 	}

@@ -51,10 +51,9 @@ type heardRecorder struct {
 }
 
 type answer struct {
-	asked, at time.Time
-	leading   bool
-	clock     uint64
-	presentMs map[string]uint64
+	at      time.Time
+	leading bool
+	clock   uint64
 }
 
 // Run follows until ctx ends. It fails if the recorder's key is refused, or at the start if its store is not the network's.
@@ -84,12 +83,13 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 		if !slices.Contains(f.nodesToCall(), node) {
 			continue
 		}
-		err := f.call(ctx, node)
-		if err != nil {
-			f.mu.Lock()
-			delete(f.answers, node)
-			f.mu.Unlock()
+		reply, err := f.call(ctx, node)
+		f.mu.Lock()
+		if delete(f.answers, node); err == nil {
+			f.answers[node] = answer{time.Now(), reply.Leading, reply.Clock}
+			f.memberLists[node] = memberList{reply.Node, reply.Members, time.Now()}
 		}
+		f.mu.Unlock()
 		switch {
 		case ctx.Err() != nil:
 		case connect.CodeOf(err) == connect.CodePermissionDenied, errors.As(err, new(wrongStoreError)):
@@ -101,7 +101,7 @@ func (f *Follower) follow(ctx context.Context, node string) error {
 	return nil
 }
 
-func (f *Follower) call(ctx context.Context, node string) error {
+func (f *Follower) call(ctx context.Context, node string) (*v1.FollowResponse, error) {
 	request := &v1.FollowRequest{Recorder: f.Recorder.Describe()}
 	storeID := f.Store.told()
 	request.Recorder.LinkAddress, request.Recorder.Store, request.Recorder.StoreId = f.LinkAddress, f.Store.Location, storeID
@@ -120,16 +120,13 @@ func (f *Follower) call(ctx context.Context, node string) error {
 	reply, err := f.Call(limited, node, request)
 	if err != nil && starting {
 		if err := f.takeRefusal(ctx, storeID, err); err != nil {
-			return wrongStoreError{err}
+			return nil, wrongStoreError{err}
 		}
 	}
-	if err != nil {
-		return err
+	if f.note(reply); err != nil || reply.Feed == nil {
+		return reply, err
 	}
-	if f.note(node, reply, asked); reply.Feed == nil {
-		return nil
-	}
-	return f.takeFeed(ctx, reply.Feed, asked)
+	return reply, f.takeFeed(ctx, reply.Feed, asked)
 }
 
 // takeRefusal fails if no later call can work.
@@ -163,15 +160,13 @@ func (f *Follower) takeFeed(ctx context.Context, feed *v1.Feed, asked time.Time)
 	f.everFed = true
 	f.mu.Unlock()
 	f.Fed(feed)
-	return f.Recorder.Apply(feed, asked, f.majority(feed))
+	return f.Recorder.Apply(feed, asked)
 }
 
-// note takes what a reply says of its node, and of recorders.
-func (f *Follower) note(node string, reply *v1.FollowResponse, asked time.Time) {
+// note takes what a reply, which may be nil, says of recorders.
+func (f *Follower) note(reply *v1.FollowResponse) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.answers[node] = answer{asked, time.Now(), reply.Leading, reply.Clock, reply.PresentMs}
-	f.memberLists[node] = memberList{reply.Node, reply.Members, time.Now()}
 	for _, r := range slices.Concat(reply.GetSilent(), reply.GetFeed().GetRecorders()) {
 		heard := time.Now().Add(-time.Duration(r.SilentMs) * time.Millisecond)
 		if r.Name != f.Recorder.Identity.Certificate.Name && heard.After(f.others[r.Name].at) {

@@ -1,8 +1,10 @@
 package recorder
 
 import (
+	"slices"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/roster"
 	"github.com/tombola-live/tombola/internal/recording"
 )
@@ -10,31 +12,31 @@ import (
 // A live recording must never get shorter, whichever gateway a viewer asks. So one recorder at a time says how long it is:
 // the channel's owner, once its predecessor has stopped, and once it has all that had been listed by then.
 
-// leaseTime is how long a node lets an owner answer. It ends before that node can give a silent owner's channels to others.
+// leaseTime is how long a feed lets an owner answer. It ends before the ledger can give a silent owner's channels to others.
 const leaseTime = roster.AbsentAfter - 2*roster.CallEvery
 
 type lease struct {
-	// It runs from since, which is zero if it was not granted. asked is when the recorder asked for the last feed.
-	since, asked time.Time
+	// held is what the last feed said, and asked is when the recorder asked for that.
+	held  bool
+	asked time.Time
 	// shown follows the last entry that any recorder may have shown to a viewer.
 	shown recording.Cursor
 }
 
-// renewLease follows a feed that was asked for at that time. Only an owner's or a backup's says what has been listed.
-func (c *channel) renewLease(majority Majority, asked time.Time) {
-	since, granted := majority.grants(c.Name)
-	if !granted || !c.owned && !c.backedUp {
-		c.lease.since, c.lease.asked = time.Time{}, asked
-		return
-	}
-	if !c.lease.isValid() {
-		c.lease.show(c.next)
-	}
-	c.lease.since, c.lease.asked = since, asked
-	c.owned, c.backedUp = true, false // The feed's node may be outvoted.
+// standInsHaveStopped reports whether a recorder has been present for so long that no other still has a lease on its channels.
+func standInsHaveStopped(recorders []*v1.Recorder, name string) bool {
+	return slices.ContainsFunc(recorders, func(r *v1.Recorder) bool { return r.Name == name && r.PresentMs >= uint64(leaseTime.Milliseconds()) })
 }
 
-func (l *lease) isValid() bool { return time.Since(l.since) <= leaseTime }
+// renew takes a feed, by which all before listed has been listed.
+func (l *lease) renew(held bool, asked time.Time, listed recording.Cursor) {
+	if held && !l.isValid() {
+		l.show(listed)
+	}
+	l.held, l.asked = held, asked
+}
+
+func (l *lease) isValid() bool { return l.held && time.Since(l.asked) <= leaseTime }
 
 func (l *lease) show(until recording.Cursor) {
 	if l.shown.Before(until) {

@@ -79,9 +79,8 @@ type Recorder struct {
 	// mu also guards every channel, and the state of every segment.
 	mu       sync.Mutex
 	channels map[recording.Channel]*channel
-	// recorders, majority and date are as of the last feed.
+	// recorders, date and fed are from the last feed.
 	recorders []*v1.Recorder
-	majority  Majority
 	date      uint64
 	// The last feed was asked for at feedAsked, and came at fed.
 	feedAsked, fed time.Time
@@ -122,20 +121,21 @@ func (r *Recorder) channel(name recording.Channel) *channel {
 }
 
 // Apply takes a ledger node's feed, which the recorder asked for at that time.
-func (r *Recorder) Apply(feed *v1.Feed, asked time.Time, majority Majority) error {
+func (r *Recorder) Apply(feed *v1.Feed, asked time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.life.Err() != nil {
 		return nil
 	}
-	r.recorders, r.majority, r.date, r.feedAsked, r.fed = feed.Recorders, majority, uint64(feed.UnixMs), asked, time.Now()
+	r.recorders, r.date, r.feedAsked, r.fed = feed.Recorders, uint64(feed.UnixMs), asked, time.Now()
+	mayLease := standInsHaveStopped(feed.Recorders, r.Identity.Certificate.Name)
 	for _, one := range feed.Channels {
 		c := r.channel(recording.ChannelFromProto(one.Channel))
 		added, err := c.apply(feed, one)
 		if err != nil {
 			return err
 		}
-		c.renewLease(majority, asked)
+		c.lease.renew(c.owned && mayLease, asked, c.next)
 		for _, seg := range added {
 			if seg.place == atGateways {
 				r.takeCustody(seg)
@@ -169,8 +169,7 @@ func (r *Recorder) Owns(channel string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	order := recording.Order(r.recorders, channel)
-	_, granted := r.majority.grants(channel)
-	return granted || len(order) > 0 && order[0].Name == r.Identity.Certificate.Name
+	return len(order) > 0 && order[0].Name == r.Identity.Certificate.Name
 }
 
 // Run stores packs until ctx ends. It then leaves what is not stored in the spool.

@@ -67,7 +67,7 @@ func continueReleased(t *testing.T, location string) {
 	})
 	require.NoError(t, err)
 	feed := &v1.Feed{Channels: []*v1.ChannelFeed{{Channel: refOf("a", 0).Channel.Proto(), Duty: v1.ChannelFeed_DUTY_OWNER, Clock: 1}}}
-	require.NoError(t, r.Apply(feed, time.Now(), recorder.Majority{}))
+	require.NoError(t, r.Apply(feed, time.Now()))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

@@ -426,8 +426,7 @@ func (r *run) call(_ context.Context, address string, request *v1.FollowRequest)
 	}
 	name := r.Identity.Certificate.Name
 	err := node.Hear(name, request, &moneyv1.RecordingStore{Id: w.store.label.ID, Locations: []string{"the store"}})
-	reply.Silent, reply.PresentMs = roster.Silent(node.Recorders()), roster.PresentMs(node.Recorders())
-	reply.Node, reply.Members = address, []*v1.Member{{Name: "0", Address: "0"}, {Name: "1", Address: "1"}, {Name: "2", Address: "2"}}
+	reply.Silent = roster.Silent(node.Recorders())
 	if err == nil && request.WantsFeed {
 		reply.Feed, err = node.Feed(name, w, w)
 	}

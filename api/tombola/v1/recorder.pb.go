@@ -531,10 +531,8 @@ type FollowResponse struct {
 	// The recorders that this node has not heard for a moment.
 	Silent []*Recorder `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
 	// Its name, and all nodes as it knows them. A recorder's network file may lack some.
-	Node    string    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
-	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	// The recorders that it counts as present, each with its present_ms. A node of version 6 leaves this empty.
-	PresentMs     map[string]uint64 `protobuf:"bytes,7,rep,name=present_ms,json=presentMs,proto3" json:"present_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Node          string    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
+	Members       []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,13 +605,6 @@ func (x *FollowResponse) GetNode() string {
 func (x *FollowResponse) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
-	}
-	return nil
-}
-
-func (x *FollowResponse) GetPresentMs() map[string]uint64 {
-	if x != nil {
-		return x.PresentMs
 	}
 	return nil
 }
@@ -1007,19 +998,14 @@ const file_tombola_v1_recorder_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x03(\v2\x14.tombola.v1.ProgressR\bprogress\x12\x1d\n" +
 	"\n" +
 	"wants_feed\x18\x04 \x01(\bR\twantsFeed\x12,\n" +
-	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xde\x02\n" +
+	"\x06silent\x18\x05 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\"\xd6\x01\n" +
 	"\x0eFollowResponse\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\bR\aleading\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x04R\x05clock\x12$\n" +
 	"\x04feed\x18\x03 \x01(\v2\x10.tombola.v1.FeedR\x04feed\x12,\n" +
 	"\x06silent\x18\x04 \x03(\v2\x14.tombola.v1.RecorderR\x06silent\x12\x12\n" +
 	"\x04node\x18\x05 \x01(\tR\x04node\x12,\n" +
-	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\x12H\n" +
-	"\n" +
-	"present_ms\x18\a \x03(\v2).tombola.v1.FollowResponse.PresentMsEntryR\tpresentMs\x1a<\n" +
-	"\x0ePresentMsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb3\x02\n" +
+	"\amembers\x18\x06 \x03(\v2\x12.tombola.v1.MemberR\amembers\"\xb3\x02\n" +
 	"\x04Feed\x12#\n" +
 	"\rrestore_epoch\x18\x01 \x01(\x04R\frestoreEpoch\x12/\n" +
 	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
@@ -1074,7 +1060,7 @@ func file_tombola_v1_recorder_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_recorder_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tombola_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tombola_v1_recorder_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tombola_v1_recorder_proto_goTypes = []any{
 	(ChannelFeed_Duty)(0),         // 0: tombola.v1.ChannelFeed.Duty
 	(*Recorder)(nil),              // 1: tombola.v1.Recorder
@@ -1087,10 +1073,9 @@ var file_tombola_v1_recorder_proto_goTypes = []any{
 	(*ChannelFeed)(nil),           // 8: tombola.v1.ChannelFeed
 	(*ListRecordersRequest)(nil),  // 9: tombola.v1.ListRecordersRequest
 	(*ListRecordersResponse)(nil), // 10: tombola.v1.ListRecordersResponse
-	nil,                           // 11: tombola.v1.FollowResponse.PresentMsEntry
-	(*Member)(nil),                // 12: tombola.v1.Member
-	(*Gateway)(nil),               // 13: tombola.v1.Gateway
-	(*Holder)(nil),                // 14: tombola.v1.Holder
+	(*Member)(nil),                // 11: tombola.v1.Member
+	(*Gateway)(nil),               // 12: tombola.v1.Gateway
+	(*Holder)(nil),                // 13: tombola.v1.Holder
 }
 var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	3,  // 0: tombola.v1.Progress.channel:type_name -> tombola.v1.RecordedChannel
@@ -1103,26 +1088,25 @@ var file_tombola_v1_recorder_proto_depIdxs = []int32{
 	1,  // 7: tombola.v1.FollowRequest.silent:type_name -> tombola.v1.Recorder
 	7,  // 8: tombola.v1.FollowResponse.feed:type_name -> tombola.v1.Feed
 	1,  // 9: tombola.v1.FollowResponse.silent:type_name -> tombola.v1.Recorder
-	12, // 10: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
-	11, // 11: tombola.v1.FollowResponse.present_ms:type_name -> tombola.v1.FollowResponse.PresentMsEntry
-	13, // 12: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
-	14, // 13: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
-	1,  // 14: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
-	8,  // 15: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
-	3,  // 16: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
-	0,  // 17: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
-	2,  // 18: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
-	2,  // 19: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
-	1,  // 20: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
-	5,  // 21: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
-	9,  // 22: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
-	6,  // 23: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
-	10, // 24: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 10: tombola.v1.FollowResponse.members:type_name -> tombola.v1.Member
+	12, // 11: tombola.v1.Feed.gateways:type_name -> tombola.v1.Gateway
+	13, // 12: tombola.v1.Feed.revoked:type_name -> tombola.v1.Holder
+	1,  // 13: tombola.v1.Feed.recorders:type_name -> tombola.v1.Recorder
+	8,  // 14: tombola.v1.Feed.channels:type_name -> tombola.v1.ChannelFeed
+	3,  // 15: tombola.v1.ChannelFeed.channel:type_name -> tombola.v1.RecordedChannel
+	0,  // 16: tombola.v1.ChannelFeed.duty:type_name -> tombola.v1.ChannelFeed.Duty
+	2,  // 17: tombola.v1.ChannelFeed.others_stored:type_name -> tombola.v1.Cursor
+	2,  // 18: tombola.v1.ChannelFeed.others_held:type_name -> tombola.v1.Cursor
+	1,  // 19: tombola.v1.ListRecordersResponse.recorders:type_name -> tombola.v1.Recorder
+	5,  // 20: tombola.v1.RecorderService.Follow:input_type -> tombola.v1.FollowRequest
+	9,  // 21: tombola.v1.RecorderService.ListRecorders:input_type -> tombola.v1.ListRecordersRequest
+	6,  // 22: tombola.v1.RecorderService.Follow:output_type -> tombola.v1.FollowResponse
+	10, // 23: tombola.v1.RecorderService.ListRecorders:output_type -> tombola.v1.ListRecordersResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_recorder_proto_init() }
@@ -1138,7 +1122,7 @@ func file_tombola_v1_recorder_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_recorder_proto_rawDesc), len(file_tombola_v1_recorder_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

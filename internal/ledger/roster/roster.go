@@ -125,17 +125,6 @@ func Silent(recorders []*pb.Recorder) []*pb.Recorder {
 	})
 }
 
-// PresentMs says for how long each of some recorders has been present, if it is.
-func PresentMs(recorders []*pb.Recorder) map[string]uint64 {
-	present := map[string]uint64{}
-	for _, r := range recorders {
-		if !r.Absent {
-			present[r.Name] = r.PresentMs
-		}
-	}
-	return present
-}
-
 // admit keeps out a recorder whose store is not the network's. It fills in the ID for one that could not read it at a location that has worked.
 func (r *Roster) admit(m *member, recorded *moneyv1.RecordingStore) error {
 	store := recorded

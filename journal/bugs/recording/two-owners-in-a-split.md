@@ -20,3 +20,5 @@ A node of version 6 gives no view, and counts as sharing the feed's, so the fix 
 
 On real processes, in one run each, the slowest read after a node and a recorder failed together rose from 3.4 s to 3.9.
 A tester once saw a read wait 6.3 s while nodes were restarted 1.5 s apart. That did not repeat. It fits this design, since a node's view counts only 2 s after its start.
+
+**That fix is undone, and the bug is open and marked again.** With it, an owner that stalled for 2.8 s left its recording unanswered for 4.9 to 5.4 s, in 14 of 90 runs of `TestALiveRecordingIsNoShorterAtAnotherGateway`, which allows 4 s. Probably only some nodes had taken it for absent, so that no recorder had a majority. A stall is commoner than such a split. [The patch](two-owners-in-a-split.patch) has the code.

@@ -38,7 +38,7 @@ Gateways now keep nothing about recordings. Their memory of lengths is gone, and
 ## What it costs
 
 - A gateway that reaches the ledger but not the owner cannot give that live playlist, and [holds the request](hold-through-outages.md). Before, it gave the backup's short one. Segments and finished recordings still come from any recorder.
-- The lease first rested on one ledger node's view, so a split made [two owners](../../bugs/recording/two-owners-in-a-split.md). It now takes most nodes.
+- The lease rests on one ledger node's view. If the network is split so that two recorders take their feeds from different nodes, and each node hears only its own, both are owners. Their playlists then differ by at most a lease.
 
 ## How it is tested
 
