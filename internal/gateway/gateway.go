@@ -30,6 +30,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/lifeline"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -130,7 +131,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, UnfiledVerdicts: g.Fleet.UnfiledVerdicts, Headroom: g.Admission.Headroom,
-		MeanWait: g.Admission.MeanWait,
+		MeanWait: g.Admission.MeanWait, Lifelines: lifeline.NewWatch(g.Network, g.id),
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 		Ration:   func() ration.Report { return g.Fleet.Load().Ration }, Evicted: g.Admission.Evicted,
 		ShareWith: func(reports []ration.Report, evicted []string) {

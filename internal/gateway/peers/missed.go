@@ -26,7 +26,7 @@ type moment struct {
 // AwaitNews reports whether the ledger or another gateway has lately said which keys are revoked. After a pause, it waits for that.
 // A network's only gateway has nobody to ask in an outage, so it then goes by its copy.
 func (w *Watch) AwaitNews(ctx context.Context) bool {
-	for !w.Registry.Fresh() && time.Since(w.lastAnswer.Load().at) > registry.MaxAge {
+	for !w.Registry.Fresh() && time.Since(w.lastAnswer.Load().at) > registry.MaxAge && !w.ledgerExited() {
 		if min(w.since(&w.moneyHeard), w.Awake()-w.lastAnswer.Load().awake) > newsPatience {
 			return len(w.others()) == 0
 		}
@@ -35,6 +35,14 @@ func (w *Watch) AwaitNews(ctx context.Context) bool {
 		}
 	}
 	return true
+}
+
+// ledgerExited reports whether the ledger is known to be down for every gateway, and to have confirmed no change without this one.
+// That is so if its nodes exited after this gateway's last read, and before that read had lapsed.
+func (w *Watch) ledgerExited() bool {
+	since, down := w.Lifelines.DownSince()
+	age := since.Sub(w.Registry.ReadAt())
+	return down && age >= 0 && age < registry.MaxAge
 }
 
 // learnFrom takes the answer of a gateway that was asked at that time.

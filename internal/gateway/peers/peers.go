@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/lifeline"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -48,6 +49,8 @@ type Config struct {
 	Registry  *registry.Registry
 	Playlists *playlink.Client
 	Store     *segmentstore.Store
+	// Lifelines is run by the Watch.
+	Lifelines *lifeline.Watch
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool
@@ -106,6 +109,7 @@ func New(config Config) *Watch {
 func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 	client := vitals.NewClient(w.Network, w.Identity)
 	defer client.Close()
+	go w.Lifelines.Run(ctx)
 	last, hadLedger, hadWorkers := w.Awake(), time.Now(), false
 	pace.Repeat(ctx, askEvery, func() {
 		all, own, others := slices.Clone(*w.standings.Load()), w.Readiness(), w.others()
@@ -130,6 +134,9 @@ func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 		w.ShareWith(w.survey.reports())
 		if w.Draining() {
 			return // Its encoders are given successors instead.
+		}
+		if w.ledgerExited() {
+			others = nil // None that is silent can be better off.
 		}
 		split := w.silentSince(hadLedger, others) >= gatewaysToList
 		now := w.Awake()

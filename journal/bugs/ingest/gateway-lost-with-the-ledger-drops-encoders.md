@@ -12,4 +12,4 @@ The other idea was to stay while most gateways answer. That strands every encode
 
 **Cost.** If it was a cut after all, viewers of recordings wait at gateways that pass `/readyz`, though the lone one could serve them.
 
-**What stays.** Two or more gateways that die with the ledger look just like a split, and so does a gateway's only peer. No message can tell them apart, so one of the two faults must be answered wrongly. An ingest process keeps its encoders in both.
+**What stays.** Two or more gateways that die with the ledger look just like a split, and so does a gateway's only peer. Unless [the ledger is seen to exit](../viewers/last-gateway-refuses-in-an-outage.md), nothing tells them apart, so one of the two faults must be answered wrongly. An ingest process keeps its encoders in both.

@@ -25,5 +25,5 @@ In that run RTMP, encrypted SRT and HLS upload stayed on air, and ffmpeg 5.1 and
 
 **Limits.**
 
-- A gateway that loses [two others](../../bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md) at the same moment as the ledger takes itself for the small side of a partition, and sends its encoders away. So does one that hears no peer. It cannot tell those from machines that died together.
+- A gateway that loses [two others](../../bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md) at the same moment as the ledger takes itself for the small side of a partition, and sends its encoders away. So does one that hears no peer. It cannot tell those from machines that died together, unless it [saw the ledger exit](../../bugs/viewers/last-gateway-refuses-in-an-outage.md).
 - A cache has its own timeouts. The shipped nginx gave 504 after 44 s, so it now makes a last try of ten minutes. Another CDN may not allow that.
