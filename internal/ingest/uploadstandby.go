@@ -7,13 +7,13 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/playlist/v1"
-	"github.com/tombola-live/tombola/internal/deadlines"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // This file carries out the decisions of package standby for an uploader. It has no connection, so each of its files is a report.
+// They are its spares too: none is refused until the backup has sent the same video.
 
 var (
 	// ErrNoBackup says that an uploader has lost its channel to a sender that does not give it back.
@@ -27,8 +27,20 @@ type UploadStandby struct {
 	id, sequence uint64
 	// ends counts the channel's ends by order at its first status.
 	ends *uint64
-	// Its files have come in time from steadySince to lastFile.
-	steadySince, lastFile time.Time
+	// Its files have been due without a break from steadySince to lastDue. answered is when one was last refused.
+	steadySince, lastDue, answered time.Time
+}
+
+// date returns when the end of its next file was due. An uploader that waits for each answer is not late by that wait.
+func (u *UploadStandby) date(f *StandbyFile) time.Time {
+	due, expected := f.Arrived, u.lastDue.Add(f.Length)
+	if u.answered.After(expected) && !due.Before(u.answered) {
+		due = due.Add(expected.Sub(u.answered))
+	}
+	if u.lastDue = due; due.Sub(expected) >= standby.SilentAfter {
+		u.steadySince = due
+	}
+	return due
 }
 
 // Began reports whether it has been found to be a standby.
@@ -41,8 +53,8 @@ type StandbyFile struct {
 	// Newest says that it is no retry, and was not overtaken.
 	Newest bool
 
-	watch standby.Watch
-	asked time.Time
+	watch      standby.Watch
+	due, asked time.Time
 }
 
 // CueFor returns the cue on which a standby's file goes on air, or the file's refusal. With neither, ask again soon.
@@ -50,18 +62,22 @@ func (s *Server) CueFor(ctx context.Context, r Request, u *UploadStandby, f *Sta
 	if s.ReportEncoders == nil {
 		return nil, ErrNoBackup
 	}
-	if f.Arrived.Sub(u.lastFile) >= f.Length+standby.SilentAfter {
-		u.steadySince = f.Arrived
-	}
-	if u.lastFile = f.Arrived; time.Since(f.asked) < standby.ReportEvery {
+	if time.Since(f.asked) < standby.ReportEvery {
 		return nil, nil
 	}
 	status, err := s.standbyStatus(ctx, r, u)
 	if f.asked = time.Now(); err != nil {
 		return nil, err
 	}
-	cue, mayCome := f.watch.ObserveUpload(f.asked, f.Arrived.Add(-f.Length), f.Arrived.Sub(u.steadySince), status)
-	if !f.Newest || cue == nil && (!mayCome || time.Since(f.Arrived) >= deadlines.Late) {
+	if !f.Newest {
+		return nil, errUploadStandsBy
+	}
+	if f.due.IsZero() {
+		f.due = u.date(f)
+	}
+	cue, hold := f.watch.ObserveUpload(f.asked, standby.HeldFile{Begin: f.due.Add(-f.Length), End: f.due, Steady: f.due.Sub(u.steadySince)}, status)
+	if cue == nil && !hold {
+		u.answered = time.Now()
 		return nil, errUploadStandsBy
 	}
 	return cue, nil
@@ -88,11 +104,11 @@ func (s *Server) standbyStatus(ctx context.Context, r Request, u *UploadStandby)
 // BeginOnCue is Begin for the file that has got a cue. The broadcast leaves out the start of it, which the backup has shown.
 func (s *Server) BeginOnCue(ctx context.Context, r Request, cue *standby.Cue, f *StandbyFile) (*Broadcast, error) {
 	return s.begin(ctx, r, func(b *Broadcast) error {
-		needed := min(max(f.Arrived.Sub(cue.From), millis(minCostMs)), f.Length)
+		needed := min(max(f.due.Sub(cue.From), millis(minCostMs)), f.Length)
 		if cue.NeedsKeyframe {
 			needed = f.Length
 		}
-		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.Arrived.Add(-needed).UnixMilli()
+		b.upload.shownMs, b.clock.next = uint32((f.Length - needed).Milliseconds()), f.due.Add(-needed).UnixMilli()
 		if r.RefuseFailback(cue.Reason) != nil {
 			return errUploadStandsBy
 		}

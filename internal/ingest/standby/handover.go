@@ -18,6 +18,8 @@ const (
 	overlap = time.Second
 	// A sender in bursts has waited for its source's next segment, and so is likely to be the later one. With the way to the nearest cut, no overlap passes 2 s.
 	moreAfterBursts, lessBeforeBursts = 750 * time.Millisecond, 250 * time.Millisecond
+	// A replaced uploader's file is held for at most longestHold. It can then still be listed, and even a relay has cut that video.
+	longestHold = deadlines.Late + 2*ReportEvery
 )
 
 // A videoEnd tells when the last frame that the channel has was due from its sender. Its zero value is ready.
@@ -83,16 +85,31 @@ func justEndedSegment(s *pb.AirStatus) bool {
 	return ms(s.SinceSegmentMs) <= overlap+ReportEvery
 }
 
-// ObserveUpload is Observe for an uploader that a backup has replaced. It has one file in hand, whose first frame was due at a time,
-// and has been steady for so long. If there is no cue, mayCome says whether the backup's next segments could bring one.
-func (w *Watch) ObserveUpload(now, fileDue time.Time, steady time.Duration, s *pb.AirStatus) (_ *Cue, mayCome bool) {
+// A HeldFile is the oldest that an uploader has sent and the channel may yet need.
+type HeldFile struct {
+	// Its frames were due from Begin to End.
+	Begin, End time.Time
+	// Steady is how long the files before it had come in time.
+	Steady time.Duration
+}
+
+// ObserveUpload is Observe for an uploader that a backup has replaced. If there is no cue, hold says whether the file may still get one.
+func (w *Watch) ObserveUpload(now time.Time, f HeldFile, s *pb.AirStatus) (_ *Cue, hold bool) {
 	var even Flow
-	end := w.videoEnd.observe(now, s)
-	if s.Over || ms(s.SincePulseMs) >= publisherLostAfter || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause) {
-		return w.cue(playlist.Failover, &even, s, end), false
+	end, patience := w.videoEnd.observe(now, s), lostAfter(s)
+	if s.Incomplete { // The backup's process may not have found a new leader yet.
+		patience = publisherLostAfter
 	}
-	if c := w.cue(playlist.Failback, &even, s, end); steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(fileDue) {
+	failed := s.Over || ms(s.SincePulseMs) >= patience || ms(s.SilentMs) >= max(SilentAfter, even.excusedBreak(s)+Pause)
+	c, lastCall := w.cue(playlist.Failover, &even, s, end), now.Sub(f.End) >= longestHold
+	switch {
+	case !c.From.Before(f.End):
+		return nil, false
+	case failed || lastCall && end.Before(f.End):
+		return c, false
+	case f.Steady >= SteadyAfter && justEndedSegment(s) && !c.From.Before(f.Begin):
+		c.Reason = playlist.Failback
 		return c, false
 	}
-	return nil, steady >= SteadyAfter && ms(s.BurstMs) < SilentAfter
+	return nil, !lastCall
 }

@@ -36,6 +36,8 @@ type kind struct {
 	rushes bool
 	// batch, if not 0, is how long an uploader keeps its files, to send them together.
 	batch time.Duration
+	// awaitsAnswers has an uploader send no file until the last is answered.
+	awaitsAnswers bool
 	// latency is how long before they are sent its frames were captured.
 	latency time.Duration
 	// segmentBytes also sets how many frames a segment has.
@@ -135,12 +137,17 @@ func (e *encoder) upload(ctx context.Context, server *upload.Server) {
 	defer close(e.done)
 	var requests sync.WaitGroup
 	id, files := time.Now().UnixMilli(), 0
+	turn := make(ingest.Lock, 1)
 	put := func(name string, body []byte) {
 		request := httptest.NewRequest(http.MethodPut, fmt.Sprintf("/live/%s/@%d/%s", streamKey, id, name), bytes.NewReader(body))
 		requests.Go(func() {
 			if e.batch > 0 {
 				into := time.Since(time.UnixMilli(id)) % e.batch
 				time.Sleep(e.batch - into + into/100)
+			}
+			if e.awaitsAnswers {
+				turn.Lock()
+				defer turn.Unlock()
 			}
 			server.ServeHTTP(httptest.NewRecorder(), request)
 		})

@@ -80,11 +80,19 @@ func TestNoStandbyFencesAnUploaderThatSendsShortFilesInBatches(t *testing.T) {
 	})
 }
 
-// It keeps no spares, so the files that it sent while that silence was being timed have been refused.
-func TestAReplacedUploaderLosesNoVideoIfItsBackupFallsSilent(t *testing.T) {
-	if knownbug.Fails(t, videoWasLost) {
+// No node can tell this from TestAFailoverFromADeadUploaderLosesNoVideo until the backup's video is past its deadline.
+func TestNoStandbyFencesAnUploaderWhoseKeyframeIsLate(t *testing.T) {
+	if knownbug.Fails(t, `[]string{"primary", "backup"}`) {
 		return
 	}
+	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {
+		lasting(8*time.Second, s.primary.silent.Store)
+		time.Sleep(15 * time.Second)
+		s.requireStarts("primary")
+	})
+}
+
+func TestAReplacedUploaderLosesNoVideoIfItsBackupFallsSilent(t *testing.T) {
 	withPair(t, uploader(segmentLength), stream, 0, func(s *story) {
 		lasting(8*time.Second, s.primary.awaitsKeyframe.Store)
 		time.Sleep(5 * time.Second)
@@ -92,4 +100,37 @@ func TestAReplacedUploaderLosesNoVideoIfItsBackupFallsSilent(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		require.Zero(s.t, s.lostVideo(), videoWasLost)
 	})
+}
+
+func TestAReplacedUploaderGoesOnFromEveryBackupThatFails(t *testing.T) {
+	for name, fail := range map[string]func(*encoder){"crashes": crash, "falls silent": fallSilent, "loses its process": func(e *encoder) { e.cutOff.Store(true) }} {
+		t.Run(name, func(t *testing.T) {
+			withLateUploader(t, func(s *story) {
+				time.Sleep(s.upTo(8 * time.Second))
+				fail(s.backup)
+				time.Sleep(20 * time.Second)
+				s.requireOnAir(s.primary)
+				s.requireSeamless()
+				s.requireTimely()
+			})
+		})
+	}
+}
+
+func TestAReplacedUploaderThatWaitsForItsAnswersKeepsUp(t *testing.T) {
+	for _, file := range []time.Duration{segmentLength, 2 * segmentLength} {
+		serial := uploader(file)
+		serial.awaitsAnswers = true
+		for seed := range max(*seeds/5, 1) {
+			withPair(t, serial, stream, seed, func(s *story) {
+				lasting(8*time.Second, s.primary.awaitsKeyframe.Store)
+				time.Sleep(5 * time.Second)
+				s.requireOnAir(s.backup)
+				time.Sleep(standby.SteadyAfter + 10*time.Second)
+				s.requireOnAir(s.primary)
+				s.requireSeamless()
+				s.requireTimely()
+			})
+		}
+	}
 }

@@ -29,8 +29,9 @@ func (c *channel) standBy(f *file, o *outsider, confirmed bool) (reply, error) {
 	if f.standby == nil && !confirmed {
 		return reply{}, errUnconfirmed
 	} else if f.standby == nil {
-		f.standby = &ingest.StandbyFile{Arrived: f.arrival.at, Length: length(&f.described), Newest: comesAfter(&o.last, &f.described)}
+		f.standby = &ingest.StandbyFile{Arrived: f.arrival.at, Length: length(&f.described)}
 	}
+	f.standby.Newest = comesAfter(&o.last, &f.described)
 	whole, _ := c.queue.others(f, c.server.Awake())
 	if slices.ContainsFunc(whole, func(other *file) bool { return other.standby != nil && other.arrival.at.Before(f.arrival.at) }) {
 		return reply{}, errNotYet

@@ -59,5 +59,5 @@ In each row, the two histories bring every node the same bytes at the same times
   Gateways now say when that is the engine, and a standby then begins with a whole segment, from 0.25 s before the end: `TestWithTheBuiltinEngineASwitchBeginsAtAKeyframe`. That can repeat 2.25 s, or 3 s after a relay, and the segment can be too old after a dead uploader. `TestWithTheBuiltinEngineASwitchRepeatsAtMostTwoSeconds` is marked.
 - A first segment can be as short as 0.2 s. A switch copies the spares twice.
 - A relay that is 2 to 4 s behind used to lose nothing when it crashed, by luck of the 6 s that were repeated. It now loses the excess over 1.75 s.
-- An uploader's first long file, after short ones, costs two discontinuities, and its files get 503 for 20 s. It keeps no spares, so if the backup falls silent in that time, up to 5 s are lost. A tester lost 1.5 to 2.5 s so, with no gap, where the last release lost none. That needs two faults, and the old loss needed one. Keeping its refused files was not tried, and `TestAReplacedUploaderLosesNoVideoIfItsBackupFallsSilent` is marked.
+- An uploader's first long file, after short ones, costs two discontinuities, and its files get 503 for 20 s. They were first refused at once, which [lost video if the backup then failed](../../bugs/ingest/replaced-uploader-loses-video.md).
 - Reports have two more fields, and statuses six. None is logged. Beside the last release, a standby goes by the primary's silence.
