@@ -43,7 +43,7 @@ func TestADoubtIsFiledOnlyIfNoRefereeIsThereToHearIt(t *testing.T) {
 
 func TestALookBackIsFiledBeforeItIsHeard(t *testing.T) {
 	w, docket := partsWorld(t, 3), new(countingDocket)
-	o, _ := w.finishParts(t, false)
+	o, _ := w.finishParts(t)
 	o.Docket = docket
 	w.checker.rerun(o.jobs[0].accepted)
 	require.Equal(t, countingDocket{doubted: 1}, *docket, "the gateway may die now")
@@ -88,7 +88,7 @@ func TestColludersListNoSegmentInPartsWhoseEndWentToTwoGateways(t *testing.T) {
 		w := partsWorld(t, 2)
 		w.fleet[2].Cores = 3 // A referee with idle cores would take a late check itself.
 		w.everyWorker(func(colluder *fakeWorker) { colluder.answer = lie })
-		o, log := w.streamParts(false)
+		o, log := w.streamParts()
 		w.until(t, func() bool { return len(log.released) == shown })
 		o.CheckAll()
 		w.advance(o.Segment)

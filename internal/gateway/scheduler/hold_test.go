@@ -17,28 +17,40 @@ type lowRolls struct{}
 
 func (lowRolls) Uint64() uint64 { return 1<<60 | 1<<20 }
 
-func (w *world) finishParts(t *testing.T, checked bool) (*outcome, *partLog) {
+func (w *world) finishParts(t *testing.T) (*outcome, *partLog) {
 	t.Helper()
-	o, log := w.streamParts(checked)
+	o, log := w.streamParts()
 	w.until(t, func() bool { return o.done })
 	return o, log
 }
 
-// holdUp keeps a task's parts back until the first one's hold is over.
-func (w *world) holdUp(t *testing.T, o *outcome, task *fakeTask) {
+// holdUp keeps some tasks' parts back until the first one's hold is over.
+func (w *world) holdUp(t *testing.T, o *outcome, tasks ...*task) {
 	t.Helper()
-	task.withholdsParts = true
+	withhold := func(parts bool) {
+		for _, sent := range tasks {
+			_, slow := w.find(sent)
+			slow.withholdsParts = parts
+		}
+	}
+	withhold(true)
 	w.until(t, func() bool { return o.holdsEnded > 0 })
-	task.withholdsParts = false
+	withhold(false)
 }
 
+// copiesOf returns a job's first copy for 0, and all of its checks for 1.
+func copiesOf(j *job, which int) []*task { return [][]*task{j.tasks[:1], j.tasks[1:]}[which] }
+
 func TestPartsAreReleasedAtTheSameTimesWhetherOrNotTheyAreChecked(t *testing.T) {
-	for _, checked := range []bool{false, true} {
-		w := partsWorld(t, 3)
-		o, log := w.finishParts(t, checked)
-		require.Equal(t, slices.Repeat([]time.Duration{shortestHold}, 5), log.releasedAfter)
-		require.Less(t, o.wait, 100*time.Millisecond, "the last part is not held")
-	}
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		for _, checked := range []bool{false, true} {
+			w := partsWorld(t, 3)
+			o, log := w.streamPartsFor(cause, checked)
+			w.until(t, func() bool { return o.done })
+			require.Equal(t, slices.Repeat([]time.Duration{shortestHold}, 5), log.releasedAfter)
+			require.Less(t, o.wait, 100*time.Millisecond, "the last part is not held")
+		}
+	})
 }
 
 func TestAHoldFollowsItsChannelsWorkersButNotOneSlowSegment(t *testing.T) {
@@ -55,48 +67,50 @@ func TestAHoldFollowsItsChannelsWorkersButNotOneSlowSegment(t *testing.T) {
 }
 
 func TestSlowFirstCopiesLengthenTheirChannelsHoldAndSlowChecksEveryChannels(t *testing.T) {
-	for slowCopy, everyChannel := range []bool{false, true} {
-		w := partsWorld(t, 3)
-		for range 3 {
-			o, _ := w.streamParts(true)
-			_, slow := w.find(o.jobs[0].tasks[slowCopy])
-			w.holdUp(t, o, slow)
-			w.until(t, func() bool { return o.done })
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		for slowCopy, everyChannel := range []bool{false, true} {
+			w := partsWorld(t, 3)
+			for range 3 {
+				o, _ := w.streamPartsFor(cause, true)
+				w.holdUp(t, o, copiesOf(o.jobs[0], slowCopy)...)
+				w.until(t, func() bool { return o.done })
+			}
+			other := w.stream(1, new(partLog).follow)
+			_, log := w.finishParts(t)
+			require.Greater(t, log.releasedAfter[0], shortestHold)
+			require.Equal(t, everyChannel, other.hold > shortestHold)
 		}
-		other := w.stream(1, new(partLog).follow)
-		_, log := w.finishParts(t, false)
-		require.Greater(t, log.releasedAfter[0], shortestHold)
-		require.Equal(t, everyChannel, other.hold > shortestHold)
-	}
+	})
 }
 
 func TestALateCheckHasThePreviousSegmentRerun(t *testing.T) {
-	for _, late := range []bool{false, true} {
-		w := partsWorld(t, 4)
-		previous, log := w.streamParts(false)
-		cheat, spoiled := w.holder(previous)
-		lie(spoiled)
-		w.until(t, func() bool { return previous.done })
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		for _, late := range []bool{false, true} {
+			w := partsWorld(t, 4)
+			previous, log := w.streamParts()
+			cheat, spoiled := w.holder(previous)
+			lie(spoiled)
+			w.until(t, func() bool { return previous.done })
 
-		o, _ := w.streamParts(true)
-		if _, check := w.find(o.jobs[0].tasks[1]); late {
-			w.holdUp(t, o, check)
+			o, _ := w.streamPartsFor(cause, true)
+			if late {
+				w.holdUp(t, o, o.jobs[0].tasks[1:]...)
+			}
+			w.run(2 * segmentTime)
+			require.Equal(t, late, cheat.Banned)
+			if late {
+				require.EqualValues(t, 1, w.Counts.PartReruns)
+				require.Equal(t, []proof.Hash{previous.Outputs[0].Receipt.Output}, log.wrong)
+			}
 		}
-		w.run(2 * segmentTime)
-		require.Equal(t, late, cheat.Banned)
-		if late {
-			require.EqualValues(t, 1, w.Counts.PartReruns)
-			require.Equal(t, []proof.Hash{previous.Outputs[0].Receipt.Output}, log.wrong)
-		}
-	}
+	})
 }
 
 func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T) {
 	w := partsWorld(t, 3)
-	o, _ := w.streamParts(false)
-	_, slow := w.holder(o)
+	o, _ := w.streamParts()
 	o.hold = 100 * time.Millisecond // So that it is not hedged.
-	w.holdUp(t, o, slow)
+	w.holdUp(t, o, o.jobs[0].tasks[0])
 	w.dice = rand.New(lowRolls{})
 	w.until(t, func() bool { return o.done })
 	require.EqualValues(t, 1, w.Counts.PartReruns)
@@ -109,7 +123,7 @@ func TestASecondCoinIsFlippedForAPartPastItsHoldAndForALastSegment(t *testing.T)
 func TestACheckThatBeginsAfterPartsWereShownIsFollowedByARerun(t *testing.T) {
 	w := partsWorld(t, 3)
 	w.fleet[3].Cores = 3 // A referee with idle cores would take the check itself.
-	o, log := w.streamParts(false)
+	o, log := w.streamParts()
 	w.until(t, func() bool { return len(log.released) == 2 })
 	for _, j := range o.jobs {
 		j.requireCheck()
@@ -127,26 +141,27 @@ func TestPartsWithinStopsAtTheFirstThatDiffers(t *testing.T) {
 }
 
 func TestOnlyAChannelWhoseCheckersAreLateGetsWholeSegmentsForAMinute(t *testing.T) {
-	for lateCopy, stops := range []bool{false, true} {
-		w := partsWorld(t, 12)
-		for range mostLate {
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		for lateCopy, stops := range []bool{false, true} {
+			w := partsWorld(t, 12)
+			for range mostLate {
+				require.Empty(t, w.Fleet().PartsObstacle("channel0"))
+				o, _ := w.streamPartsFor(cause, true)
+				o.hold = 100 * time.Millisecond // So that it is not hedged.
+				w.holdUp(t, o, copiesOf(o.jobs[0], lateCopy)...)
+				w.run(2 * segmentTime)
+			}
+			require.Equal(t, stops, w.Fleet().PartsObstacle("channel0") != "")
+			require.Empty(t, w.Fleet().PartsObstacle("channel1"))
+			w.run(fallBackFor)
 			require.Empty(t, w.Fleet().PartsObstacle("channel0"))
-			o, _ := w.streamParts(true)
-			o.hold = 100 * time.Millisecond // So that it is not hedged.
-			_, slow := w.find(o.jobs[0].tasks[lateCopy])
-			w.holdUp(t, o, slow)
-			w.run(2 * segmentTime)
 		}
-		require.Equal(t, stops, w.Fleet().PartsObstacle("channel0") != "")
-		require.Empty(t, w.Fleet().PartsObstacle("channel1"))
-		w.run(fallBackFor)
-		require.Empty(t, w.Fleet().PartsObstacle("channel0"))
-	}
+	})
 }
 
 func TestPartsStopWhileNoRefereeTakesTheirReruns(t *testing.T) {
 	w := partsWorld(t, 3)
-	o, _ := w.finishParts(t, false)
+	o, _ := w.finishParts(t)
 	w.Disconnect(w.fleet[3].Worker)
 	w.checker.rerun(o.jobs[0].accepted)
 	w.run(longestRerun + 2*time.Second)
@@ -157,26 +172,27 @@ func TestPartsStopWhileNoRefereeTakesTheirReruns(t *testing.T) {
 }
 
 func TestSegmentsThatWaitedForTheLedgerDoNotEndTheirChannelsParts(t *testing.T) {
-	w := partsWorld(t, 12)
-	w.finishParts(t, false)
-	for range mostLate {
-		o, _ := w.streamParts(true)
-		o.first = o.first.Add(-time.Second) // So much of it had come when it got its position.
-		o.hold = 100 * time.Millisecond     // So that it is not hedged.
-		_, check := w.find(o.jobs[0].tasks[1])
-		w.holdUp(t, o, check)
-		w.run(2 * segmentTime)
-		require.True(t, o.jobs[0].checkerWasLate())
-	}
-	require.Empty(t, w.Fleet().PartsObstacle("channel0"))
-	require.NotZero(t, w.Counts.PartReruns, "the look back still covers their checks")
-	o, _ := w.streamParts(false)
-	require.Equal(t, shortestHold, o.hold)
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		w := partsWorld(t, 12)
+		w.finishParts(t)
+		for range mostLate {
+			o, _ := w.streamPartsFor(cause, true)
+			o.first = o.first.Add(-time.Second) // So much of it had come when it got its position.
+			o.hold = 100 * time.Millisecond     // So that it is not hedged.
+			w.holdUp(t, o, o.jobs[0].tasks[1:]...)
+			w.run(2 * segmentTime)
+			require.True(t, o.jobs[0].checkerWasLate())
+		}
+		require.Empty(t, w.Fleet().PartsObstacle("channel0"))
+		require.NotZero(t, w.Counts.PartReruns, "the look back still covers their checks")
+		o, _ := w.streamParts()
+		require.Equal(t, shortestHold, o.hold)
+	})
 }
 
 func TestARerunThatWaitsOutAnOutageOfTheLedgerDoesNotEndParts(t *testing.T) {
 	w := partsWorld(t, 3)
-	o, _ := w.finishParts(t, false)
+	o, _ := w.finishParts(t)
 	w.stale = true
 	w.run(lookBackFor)
 	w.checker.rerun(o.jobs[0].accepted)

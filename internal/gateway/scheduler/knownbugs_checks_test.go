@@ -18,7 +18,7 @@ func TestNoShownPartFailsALaterCheck(t *testing.T) {
 		return
 	}
 	w := partsWorld(t, 3)
-	o, log := w.streamParts(false)
+	o, log := w.streamParts()
 	cheat, task := w.holder(o)
 	task.spoilPart = wrongPart(0)
 	w.run(segmentTime / 2)

@@ -121,13 +121,27 @@ func partsWorld(t *testing.T, workers int) *world {
 	return w
 }
 
-func (w *world) streamParts(checked bool) (*outcome, *partLog) {
+func (w *world) streamParts() (*outcome, *partLog) {
+	return w.streamPartsFor(nil, false)
+}
+
+func (w *world) streamPartsFor(cause checkCause, checked bool) (*outcome, *partLog) {
 	log := new(partLog)
-	return w.stream(0, log.follow, func(o *outcome) {
-		if checked {
-			o.CheckPercent = 100
-		}
-	}), log
+	if !checked {
+		return w.stream(0, log.follow), log
+	}
+	return w.stream(0, log.follow, cause), log
+}
+
+// A checkCause has every job of a segment checked.
+type checkCause = func(*outcome)
+
+func checkedInFull(o *outcome) { o.CheckPercent = 100 }
+
+// forEachCheckCause runs a test where two workers make a checked job, and where a referee with room does too.
+func forEachCheckCause(t *testing.T, test func(*testing.T, checkCause)) {
+	t.Run("checked in full", func(t *testing.T) { test(t, checkedInFull) })
+	t.Run("resent", func(t *testing.T) { test(t, resent) })
 }
 
 func wrongPart(index uint8) func(*Output) {
@@ -139,60 +153,68 @@ func wrongPart(index uint8) func(*Output) {
 }
 
 func TestPartsPassInOrderWhileTheirSegmentArrivesAndCostNoMoreTickets(t *testing.T) {
-	for checked, tickets := range map[bool]int{false: 4, true: 8} {
-		w := partsWorld(t, 3)
-		before := len(w.tickets)
-		o, log := w.streamParts(checked)
-		w.until(t, func() bool { return o.done })
-		requireComplete(t, o)
-		log.requireRight(t, 6)
-		require.Less(t, slices.Max(log.madeAfter), 100*time.Millisecond)
-		require.Len(t, w.tickets, before+tickets)
-		require.Zero(t, log.countingDocket)
-	}
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		for checked, tickets := range map[bool]int{false: 4, true: 8} {
+			w := partsWorld(t, 3)
+			before := len(w.tickets)
+			o, log := w.streamPartsFor(cause, checked)
+			w.until(t, func() bool { return o.done })
+			requireComplete(t, o)
+			log.requireRight(t, 6)
+			require.Less(t, slices.Max(log.madeAfter), 100*time.Millisecond)
+			require.Len(t, w.tickets, before+tickets)
+			require.Zero(t, log.countingDocket)
+		}
+	})
 }
 
 func TestACheckedPartWaitsForItsCheckersReceipt(t *testing.T) {
-	w := partsWorld(t, 2)
-	w.Disconnect(w.fleet[2].Worker)
-	o, log := w.streamParts(true)
-	_, check := w.find(o.jobs[0].tasks[1])
-	check.withholdsParts = true
-	w.run(900 * time.Millisecond)
-	log.requireRight(t, 0)
-	check.withholdsParts = false
-	w.run(TickEvery)
-	log.requireRight(t, 2)
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		w := partsWorld(t, 2)
+		w.Disconnect(w.fleet[2].Worker)
+		o, log := w.streamPartsFor(cause, true)
+		_, check := w.find(o.jobs[0].tasks[1])
+		check.withholdsParts = true
+		w.run(900 * time.Millisecond)
+		log.requireRight(t, 0)
+		check.withholdsParts = false
+		w.run(TickEvery)
+		log.requireRight(t, 2)
+	})
 }
 
 func TestAWrongPartIsDisputedAndARefereeGoesOn(t *testing.T) {
-	w := partsWorld(t, 3)
-	o, log := w.streamParts(true)
-	_, first := w.holder(o)
-	first.spoilPart, first.withheld = wrongPart(2), true
-	w.until(t, func() bool { return o.done })
-	requireComplete(t, o)
-	log.requireRight(t, 6)
-	require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
-	for _, outputs := range log.shown()[2:] {
-		require.Equal(t, w.fleet[3].Key, outputs[0].Receipt.Worker)
-	}
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		w := partsWorld(t, 3)
+		o, log := w.streamPartsFor(cause, true)
+		_, first := w.holder(o)
+		first.spoilPart, first.withheld = wrongPart(2), true
+		w.until(t, func() bool { return o.done })
+		requireComplete(t, o)
+		log.requireRight(t, 6)
+		require.Equal(t, countingDocket{accused: 2, cleared: 1}, log.countingDocket)
+		for _, outputs := range log.shown()[2:] {
+			require.Equal(t, w.fleet[3].Key, outputs[0].Receipt.Worker)
+		}
+	})
 }
 
 func TestARulingOnTheWholeOutputClearsTheHonestPartysPart(t *testing.T) {
-	w := partsWorld(t, 3)
-	w.fleet[3].MakesParts = false // As when the referee's only task is the dispute.
-	o, log := w.streamParts(true)
-	_, first := w.holder(o)
-	first.spoilPart, first.wrong = wrongPart(5), true
-	w.run(segmentTime + deadlines.Gap)
-	require.Equal(t, 4, log.accused, "each party's last part, and its whole output")
-	require.Equal(t, 2, log.cleared)
+	forEachCheckCause(t, func(t *testing.T, cause checkCause) {
+		w := partsWorld(t, 3)
+		w.fleet[3].MakesParts = false // As when the referee's only task is the dispute.
+		o, log := w.streamPartsFor(cause, true)
+		_, first := w.holder(o)
+		first.spoilPart, first.wrong = wrongPart(5), true
+		w.run(segmentTime + deadlines.Gap)
+		require.Equal(t, 4, log.accused, "each party's last part, and its whole output")
+		require.Equal(t, 2, log.cleared)
+	})
 }
 
 func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
 	w := partsWorld(t, 3)
-	o, log := w.streamParts(false)
+	o, log := w.streamParts()
 	_, first := w.holder(o)
 	first.spoilPart = func(out *Output) { out.Malformed, out.Receipt.Output = true, proof.Hash{} }
 	w.until(t, func() bool { return o.done })
@@ -203,7 +225,7 @@ func TestAMalformedPartIsDisputedThoughItsJobIsNotSampled(t *testing.T) {
 func TestAReplayGoesOnFromThePartsThatPassedOnlyIfItMakesThemToo(t *testing.T) {
 	for wrong, want := range map[uint8]struct{ renditions, accused, wrong int }{proof.MaxParts: {4, 0, 0}, 1: {3, 2, 1}} {
 		w := partsWorld(t, 3)
-		o, log := w.streamParts(false)
+		o, log := w.streamParts()
 		f, first := w.holder(o)
 		first.spoilPart = wrongPart(wrong)
 		w.until(t, func() bool { return len(log.released) == 2 })
@@ -221,7 +243,7 @@ func TestAReplayGoesOnFromThePartsThatPassedOnlyIfItMakesThemToo(t *testing.T) {
 
 func TestAWorkerThatReportsProgressButSignsNoPartIsHedgedInTheFirstHalf(t *testing.T) {
 	w := partsWorld(t, 3)
-	o, log := w.streamParts(false)
+	o, log := w.streamParts()
 	_, first := w.holder(o)
 	first.withholdsParts = true
 	w.run(900 * time.Millisecond)
@@ -230,7 +252,7 @@ func TestAWorkerThatReportsProgressButSignsNoPartIsHedgedInTheFirstHalf(t *testi
 
 func TestAWorkerWithoutPartsGetsASegmentWholeAndOnlyIfNoOtherCan(t *testing.T) {
 	w := warm(t, 4)
-	o, log := w.streamParts(false)
+	o, log := w.streamParts()
 	w.until(t, func() bool { return o.done })
 	requireComplete(t, o)
 	log.requireRight(t, 0)
@@ -238,7 +260,7 @@ func TestAWorkerWithoutPartsGetsASegmentWholeAndOnlyIfNoOtherCan(t *testing.T) {
 
 	w.fleet[2].MakesParts = true
 	for range 5 {
-		o, _ := w.streamParts(false)
+		o, _ := w.streamParts()
 		f, _ := w.holder(o)
 		require.Same(t, w.fleet[2], f)
 	}
