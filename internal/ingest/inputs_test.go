@@ -81,7 +81,7 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 	require.Len(t, want, sample.Frames)
 	_, audio := samples.Decode(t, parts...)
 
-	discontinuities, audioFrames, muted := 0, 0, sample.Name == "late-audio.flv" || sample.Name == "audio-stops.flv" || sample.Name == "late-video.flv" // Its sound ends 0.1 s early.
+	discontinuities, audioFrames, muted := 0, 0, sample.Name == "late-audio.flv" || sample.Name == "audio-stops.flv"
 	for i, s := range segments {
 		t.Logf("%d ms, pre-roll %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
 		require.EqualValues(t, i, s.Source.Position)
@@ -97,6 +97,13 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 		require.NoError(t, err)
 		require.Equal(t, [2]bool{len(want) > 0, len(audio) > 0}, [2]bool{s.Source.Frames > 0, len(info.Audio.Units) > 0}, "the tracks of segment %d", i)
 		const silenceBytes = 11
+		if sample.Name == "late-video.flv" && i == len(segments)-1 { // Its sound ends 0.1 s early.
+			for range 5 {
+				if last := len(info.Audio.Units) - 1; info.Audio.Units[last].Bytes() == silenceBytes {
+					info.Audio.Units = info.Audio.Units[:last]
+				}
+			}
+		}
 		audioFrames += len(slices.DeleteFunc(info.Audio.Units, func(u mpegts.AccessUnit) bool { return muted && u.Bytes() == silenceBytes }))
 		if s.Source.Frames == 0 {
 			continue

@@ -47,9 +47,10 @@ func TestInCalmEachSegmentIsFetchedOnceAndStoredWithinFifteenSeconds(t *testing.
 			}
 		})
 		w.store.mu.Lock()
-		reads, uploads := w.store.reads, w.store.uploads
+		reads, labelReads, uploads := w.store.reads, w.store.labelReads, w.store.uploads
 		w.store.mu.Unlock()
 		require.Less(t, reads, 2*(3*41+5)+3*uploads, "recorders only check each write, and sweep the store twice a minute each")
+		require.Less(t, reads-labelReads-uploads, 3*41+5, "apart from the label and one listing for each write, they only sweep")
 		w.requireWhole("a")
 		time.Sleep(2 * time.Minute)
 		for _, n := range w.nodes {

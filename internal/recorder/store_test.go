@@ -20,6 +20,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+const labelKey = "v1/store.json"
+
 // A storeFault is how a store misbehaves. The zero value is a healthy one.
 type storeFault struct {
 	// delay comes before each write, and a tenth of it before each read.
@@ -46,13 +48,15 @@ type flakyStore struct {
 	written map[string]time.Time
 	// uploads counts the writes that were tried, and reads all other requests. sending counts the writes that are on the line.
 	uploads, reads, sending int
+	// labelReads counts the reads that were of the label.
+	labelReads int
 }
 
 func newFlakyStore(network proof.Key) *flakyStore {
 	labelled := func(id string) *blob.Bucket {
 		bucket := memblob.OpenBucket(nil)
 		label, _ := json.Marshal(recording.Label{Network: network, ID: id})
-		_ = bucket.WriteAll(context.Background(), "v1/store.json", label, nil)
+		_ = bucket.WriteAll(context.Background(), labelKey, label, nil)
 		return bucket
 	}
 	return &flakyStore{
@@ -160,6 +164,9 @@ func (c *storeClient) List(ctx context.Context, prefix string, token []byte, siz
 }
 
 func (c *storeClient) Read(ctx context.Context, key string, offset, length int64) (io.ReadCloser, int64, error) {
+	if key == labelKey {
+		c.store.count(&c.store.labelReads)
+	}
 	if err := c.read(ctx); err != nil {
 		return nil, 0, err
 	}

@@ -18,6 +18,14 @@ func TestSoundIsInSyncSoonAfterAStepBackLateInALongPause(t *testing.T) {
 	mixture{film: 2, bundle: 1, lag: 396, pauses: spans{{7215, 2119}}, jumps: spans{{8939, -2124}}}.play(t, closedFilms(t))
 }
 
+func TestSoundIsInSyncSoonAfterALongStepBackThatBFramesHide(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "the sync at") {
+		return
+	}
+	mixture{film: 2, bundle: 4, lag: 55, pauses: spans{{5327, 1262}}, jumps: spans{{5811, -1271}}}.play(t, films(t))
+}
+
 func TestAStepBackLateInALongPauseShowsNoPictureTwice(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "but has 2") {

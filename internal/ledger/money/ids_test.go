@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 func fundingOf(id string) *pb.FundAccountRequest {
@@ -18,7 +19,10 @@ func TestANewIDThatOnlyLooksLikeAnotherIsRefused(t *testing.T) {
 	w := newWorld(t, shortRules())
 	require.NoError(t, w.m.Permit(command(admin, fundingOf(id))))
 	for _, alike := range []string{id + "\r", "\ufeff" + id, id + " ", "facture é\u00a017"} {
-		require.ErrorContains(t, w.m.Permit(command(admin, fundingOf(alike))), "does not show", "%q", alike)
+		var refusal *money.Refusal
+		require.ErrorAs(t, w.m.Permit(command(admin, fundingOf(alike))), &refusal, "%q", alike)
+		require.Equal(t, money.Invalid, refusal.Reason)
+		require.Contains(t, refusal.Text, "does not show")
 	}
 }
 

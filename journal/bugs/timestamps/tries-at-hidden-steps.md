@@ -26,4 +26,4 @@ The second discontinuity came from B-frames that announced a pause's end, just b
 They are now put off whenever the leap passes them by 0.5 s. Of 1,000 streams with mutes, or leaps near a pause or a mute, 2 had an extra discontinuity, and none has.
 The tests are `TestALeapAsAPauseBeginsMakesOneDiscontinuity` and `TestALeapEarlyInAPauseMakesOneDiscontinuity`.
 
-**Still open,** each marked as failing: `TestSoundIsInSyncSoonAfterAStepBackLateInALongPause`, `TestAStepBackLateInALongPauseShowsNoPictureTwice`, and `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks`, which has [its own failed try](upload-fills-time-too-soon.md#on-a-network).
+**Still open,** each marked as failing: `TestSoundIsInSyncSoonAfterALongStepBackThatBFramesHide`, `TestSoundIsInSyncSoonAfterAStepBackLateInALongPause`, `TestAStepBackLateInALongPauseShowsNoPictureTwice`, and `TestUploadsWhoseSoundIsSecondsLateBeginWithBothTracks`, which has [its own failed try](upload-fills-time-too-soon.md#on-a-network).
