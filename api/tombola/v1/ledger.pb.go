@@ -4653,7 +4653,7 @@ type GetNodeResponse struct {
 	Groups []*GetNodeResponse_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The newest round that this node has applied.
 	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	// Those who have connected to this node since it started.
+	// Those who have connected to this node since it started, and every referee and recorder that it has noted or learnt of from a peer.
 	Seen []*Holder `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	// Of the file system that holds its folder.
 	DiskFreeBytes  uint64 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
