@@ -58,7 +58,9 @@ type Parts struct {
 	Peer func(*v1.Recorder) Peer
 	// Spool is the folder for overdue segments, and Index that for the indexes of live recordings.
 	Spool, Index string
-	MemoryBytes  int64
+	// Withdrawn is the folder that says which recordings have had video withdrawn.
+	Withdrawn   string
+	MemoryBytes int64
 }
 
 // A Recorder may be called by any goroutine.
@@ -70,6 +72,7 @@ type Recorder struct {
 	fetches, copies       *semaphore.Weighted
 	index                 indexFolder
 	reopening             singleflight.Group
+	savingWithdrawn       sync.Mutex
 
 	// life ends with Run, which then waits for tasks.
 	life  context.Context

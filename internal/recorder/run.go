@@ -101,7 +101,7 @@ func open(ctx context.Context, config Config) (*process, error) {
 	p.gateways = segmentstore.New(segmentstore.Config{Identity: id, Network: network.Key, Awake: func() time.Duration { return time.Since(started) }})
 	p.Recorder, err = New(Parts{
 		Network: network.Key, Identity: id, Store: store, Gateways: p.gateways, Events: ledgerEvents{p.ledger.Library()},
-		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"),
+		Spool: filepath.Join(config.Dir, "spool"), Index: filepath.Join(config.Dir, "index"), Withdrawn: filepath.Join(config.Dir, "withdrawn"),
 		Ledger: p.ledger.Library(), Peer: peersOver(library.NewTransport(network.Key, id)), MemoryBytes: int64(config.MemoryMB) << 20,
 	})
 	if err == nil {

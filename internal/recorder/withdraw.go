@@ -125,17 +125,26 @@ func (r *Recorder) withdrawalsToConfirm(c *channel) (done []playlist.WrongOutput
 
 // noteEncodedWithdrawals takes those of a file, or of another recorder.
 func (r *Recorder) noteEncodedWithdrawals(data []byte) {
-	var m pb.Withdrawals
-	if proto.Unmarshal(data, &m) != nil {
-		return
-	}
+	channel, all := decodeWithdrawals(data)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, w := range m.Withdrawals {
-		withdrawal := recording.Withdrawal{Cursor: recording.CursorFromProto(w.Cursor), ListedAfter: w.ListedAfterUnixMs}
-		withdrawal.ResultID = playlist.ResultIDFromBytes(w.ResultId)
-		r.channel(recording.ChannelFromProto(m.Channel)).noteWithdrawal(withdrawal)
+	for _, w := range all {
+		r.channel(channel).noteWithdrawal(w)
 	}
+}
+
+// decodeWithdrawals returns none for data that is damaged.
+func decodeWithdrawals(data []byte) (channel recording.Channel, all []recording.Withdrawal) {
+	var m pb.Withdrawals
+	if proto.Unmarshal(data, &m) != nil || len(m.Withdrawals) == 0 {
+		return channel, nil
+	}
+	for _, w := range m.Withdrawals {
+		all = append(all, recording.Withdrawal{
+			Cursor: recording.CursorFromProto(w.Cursor), ResultID: playlist.ResultIDFromBytes(w.ResultId), ListedAfter: w.ListedAfterUnixMs,
+		})
+	}
+	return recording.ChannelFromProto(m.Channel), all
 }
 
 func encodeWithdrawals(channel recording.Channel, pending []recording.Withdrawal) []byte {

@@ -352,7 +352,7 @@ func (n *node) start() {
 	var err error
 	r.Recorder, err = recorder.New(recorder.Parts{
 		Network: n.w.network.Key(), Identity: n.id, Store: n.w.store.reachedBy(r.reachStore), Gateways: r, Events: r, Peer: r.peer,
-		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), MemoryBytes: memoryBytes,
+		Spool: filepath.Join(n.disk, "spool"), Index: filepath.Join(n.disk, "index"), Withdrawn: filepath.Join(n.disk, "withdrawn"), MemoryBytes: memoryBytes,
 	})
 	require.NoError(n.w.t, err)
 	claim := &recorder.StoreClaim{Store: r.Store, Network: r.Network, Location: "the store", File: filepath.Join(n.disk, "store.json")}

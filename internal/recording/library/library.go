@@ -55,6 +55,12 @@ type Recorder interface {
 	CatchUp(context.Context, recording.Channel) error
 	// Withdrawals returns those of a channel that the store may lack, and how many the recorder has heard of in all.
 	Withdrawals(recording.Channel) (pending []recording.Withdrawal, heard int)
+	// NoteWithdrawn is given a stored head that lacks none of some withdrawals, and has withdrawn something.
+	NoteWithdrawn(*recording.Head, []recording.Withdrawal)
+	// UndoneWithdrawals returns those that were noted for a recording, if this head has withdrawn less than that one had.
+	UndoneWithdrawals(*recording.Head) []recording.Withdrawal
+	// WithdrawAgain is told of those that the store has lost.
+	WithdrawAgain(recording.Channel, []recording.Withdrawal)
 }
 
 // A Library is safe for concurrent use.

@@ -27,12 +27,19 @@ var ErrWithdrawn = errors.New("the clip's video was withdrawn, because a referee
 // readHeadWithdrawing returns a head as it will be once the store has these withdrawals. So a store that takes no writes delays none.
 func (l *Library) readHeadWithdrawing(ctx context.Context, ref recording.Ref, pending []recording.Withdrawal) (*recording.Head, error) {
 	head, err := l.reader.Head(ctx, ref)
-	if err != nil || len(pending) == 0 || !isVisible(head) {
+	if err != nil || !isVisible(head) {
 		return head, err
 	}
-	found, err := stillToWithdraw(ctx, head, pending, l.wholePage)
+	undone := l.reader.UndoneWithdrawals(head)
+	if len(pending)+len(undone) == 0 {
+		return head, nil
+	}
+	found, err := stillToWithdraw(ctx, head, slices.Concat(pending, undone), l.wholePage)
 	if err != nil || len(found) == 0 {
 		return head, err
+	}
+	if len(undone) > 0 {
+		l.reader.WithdrawAgain(ref.Channel, undone)
 	}
 	next := head.Withdrawing(found)
 	next.Pack = head.Pack
@@ -114,6 +121,9 @@ func (l *Library) withdrawFromNewest(
 			found, err := stillToWithdraw(ctx, head, withdrawals, l.store.Page)
 			if len(found) > 0 {
 				changed, err = true, l.withdrawFrom(ctx, head, found)
+			}
+			if err == nil && len(head.Manifest.Withdrawn)+len(found) > 0 {
+				l.reader.NoteWithdrawn(head.Withdrawing(found), withdrawals)
 			}
 			failures = errors.Join(failures, err)
 		}

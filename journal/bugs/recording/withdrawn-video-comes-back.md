@@ -17,4 +17,17 @@ A store that comes back older loses those objects too. So recorders also apply a
 **Tests.** `TestALiveRecordingsDamagedPackBringsNoWithdrawnVideoBack`, `TestWithdrawnVideoStaysOutOfALiveRecordingThatLosesItsNewestPacks`.
 
 **Cost.** One small write for each withdrawn rendition, and a second pass over the channel's clips. The last release passes over the new objects, and erases them with their recording.
-A backup of the store that is put back over an hour after a verdict, and was made before it, has the video again, as it has recordings that were deleted since.
+
+## A backup of the store, hours later
+
+One that was made before a verdict, and put back over an hour after it, had the video again. By then only the store knew of the withdrawal.
+
+Each recorder that stores a withdrawal now keeps a note for that recording or clip on its own disk, with a count of what it has withdrawn. A head with less is served without that video, and the withdrawals are stored again.
+To apply all of a channel's withdrawals to every head for ever would read each recording's pages at every request. To keep them in the ledger would need a new format, and a restore could lose them.
+
+**Test.** `TestWithdrawnVideoStaysOutOfAStoreThatIsPutBackHoursLater`. On real processes the video stayed out with the notes, and came back once they were deleted.
+
+**Cost.** One small file for each such recording or clip, which is never erased, and a look for it whenever a head is read.
+
+**Still open.** A recorder that has a new disk, or that took the channel over later, has no note. `TestWithdrawnVideoStaysOutThoughTheStoreIsPutBackAndTheRecordersDiskIsNew` is marked.
+Such a backup also has the recordings that were deleted since. `TestADeletedRecordingStaysGoneThoughTheStoreIsPutBack` is marked.
