@@ -99,14 +99,21 @@ const reviewed direction = "review of "
 // reviewOnce runs a review unless any admin has made it. Before version 7 its id was kept only among the caller's own.
 func (s *state) reviewOnce(caller *moneyv1.Caller, record string, r request, review func() error) error {
 	return s.once(caller, record, r, func() error {
-		switch {
+		switch _, made := s.makerOf(record, r); {
 		case !s.since(version7):
 			return review()
-		case s.anyCallerHasMade(record, r):
+		case made:
 			return nil
 		}
 		return s.transfer(caller, reviewed, record, r, review)
 	})
+}
+
+// Reviewer returns the key of an admin who has made this very review.
+func (m *Machine) Reviewer(r *pb.ReviewRefundsRequest) (key []byte, made bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.makerOf(accountScope+r.Account, r)
 }
 
 func (s *state) reviewRefunds(caller *moneyv1.Caller, r *pb.ReviewRefundsRequest) (*pb.Account, error) {

@@ -75,15 +75,15 @@ func (s *state) once(caller *moneyv1.Caller, record string, r request, change fu
 	return err
 }
 
-// anyCallerHasMade reports whether once has run this very request. It reads all scopes, so it is only for rare commands.
-func (s *state) anyCallerHasMade(record string, r request) bool {
+// makerOf returns the key of any caller for whom once has run this very request. It reads all scopes, so it is only for rare commands.
+func (s *state) makerOf(record string, r request) (key []byte, made bool) {
 	mark := fingerprint(r)
 	for scope, seen := range s.requests {
 		if strings.HasSuffix(scope, record) && bytes.Equal(withID(seen, mark), mark) {
-			return true
+			return []byte(strings.TrimSuffix(scope, record)), true
 		}
 	}
-	return false
+	return nil, false
 }
 
 // A direction keeps the ids of a record's fundings apart from those of its withdrawals, so that its owner cannot use up an invoice's.

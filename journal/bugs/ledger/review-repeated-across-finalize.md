@@ -14,10 +14,13 @@ Version 7 keeps a review's id for all admins, but did not look where version 6 h
 
 It looks there too, for every caller.
 
+Until `finalize` the machine cannot, since nodes of version 6 would pay and the others would not. So the leader puts a repeat in the log under the key of the admin who sent it first, and every node takes it for that admin's retry.
+One shared key for all reviews would be simpler, but a retry at a leader of version 6 would then pay again.
+
 ## Tests
 
-`TestAReviewThatAnotherAdminRepeatsAfterTheUpgradeMovesNothing`, in `internal/ledger/money`.
+`TestAReviewThatAnotherAdminRepeatsAfterTheUpgradeMovesNothing`, in `internal/ledger/money`, and `TestAReviewThatAnotherAdminRepeatsBeforeTheUpgradeIsFinalChangesNothing`, in `internal/ledger`.
 
 ## Cost
 
-A review walks the map of remembered requests once. Until `finalize`, another admin's repeat still pays again, since nodes of version 6 would.
+A review walks the map of remembered requests. Until `finalize`, the log names the first admin for a repeat too. A leader that still runs `f416694f` pays again.

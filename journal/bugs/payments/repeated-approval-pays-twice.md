@@ -8,4 +8,4 @@
 
 **Test.** `TestAReviewThatAnotherAdminRepeatsMovesNothing`.
 
-**Cost.** 32 bytes for each review. One from before the upgrade is still known only from its own caller.
+**Cost.** 32 bytes for each review. One from before the upgrade [is known too](../ledger/review-repeated-across-finalize.md).
