@@ -10,30 +10,33 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
+
+// atNewGateway makes a call with no memory of earlier ones.
+func (n *network) atNewGateway(call func(*playlink.Client) error) (err error) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	gateway := playlink.NewClient(n.public, n.gateway.Identity)
+	go func() { _ = gateway.Run(ctx) }()
+	n.until(func() bool {
+		err = call(gateway)
+		return !errors.Is(err, playlink.ErrUnavailable)
+	})
+	return err
+}
 
 func TestARecordedConnectionOrStartIsRefusedAfterARestore(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
 	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
-	atNewGateway := func(call func(*playlink.Client) error) (err error) {
-		ctx, cancel := context.WithCancel(n.ctx)
-		defer cancel()
-		gateway := playlink.NewClient(n.public, n.gateway.Identity)
-		go func() { _ = gateway.Run(ctx) }()
-		n.until(func() bool {
-			err = call(gateway)
-			return !errors.Is(err, playlink.ErrUnavailable)
-		})
-		return err
-	}
 	shake := func(connection uint64) error {
-		return atNewGateway(func(g *playlink.Client) error { return g.Handshake(n.ctx, "news", 1, connection) })
+		return n.atNewGateway(func(g *playlink.Client) error { return g.Handshake(n.ctx, "news", 1, connection) })
 	}
 	push := func(nonce byte) error {
 		start := playlink.Start{Nonce: [16]byte{nonce}, Session: uint64(nonce), Ladder: proof.DefaultLadder()}
-		return atNewGateway(func(g *playlink.Client) error { return second(g.Start(n.ctx, "news", start)) })
+		return n.atNewGateway(func(g *playlink.Client) error { return second(g.Start(n.ctx, "news", start)) })
 	}
 	require.NoError(t, errors.Join(shake(7), push(2), push(3)))
 	n.stopAll()
@@ -42,4 +45,24 @@ func TestARecordedConnectionOrStartIsRefusedAfterARestore(t *testing.T) {
 	require.Equal(t, []bool{true, true}, []bool{errors.Is(shake(8), playlist.ErrReplayed), errors.Is(push(2), playlist.ErrReplayed)})
 	require.NoError(t, shake(7), "the connection itself may have outlasted the ledger, at an ingest process")
 	require.NoError(t, push(4))
+}
+
+// So it is for a session in a hole, in the ledger's last quarter second, or from when f416694f wrote the archive.
+func TestARecordedConnectionIsRefusedAfterARestoreThoughNoArchiveHasIt(t *testing.T) {
+	t.Parallel()
+	const symptom = "the replay is taken"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	shake := func(connection uint64) error {
+		return n.atNewGateway(func(g *playlink.Client) error { return g.Handshake(n.ctx, "news", 1, connection) })
+	}
+	n.stopAll()
+	backup := n.replay("ledger-?")
+	n.start(n.members...)
+	require.NoError(t, shake(7))
+	n.restore(backup, ".lost")
+	require.ErrorIs(t, shake(8), playlist.ErrReplayed, symptom)
 }

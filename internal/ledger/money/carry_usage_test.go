@@ -2,6 +2,7 @@ package money_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // use archives a channel's total for an hour.
@@ -19,10 +21,12 @@ func (s *saga) use(channel string, ms uint64) {
 	s.used(&moneyv1.Batch_Usage{Channel: channel, Hour: 500_000, Ms: ms})
 }
 
-func (s *saga) restoredUsage(to string) map[string]uint64 {
+func (s *saga) restoredUsage(to string) map[string]uint64 { return s.usageIn(s.restore(to).Backup) }
+
+func (s *saga) usageIn(backup []byte) map[string]uint64 {
 	groups, used := playlink.NewServer(&identity.Network{PlaylistGroups: 1}), map[string]uint64{}
 	machines := func(int) []raft.Machine { return append([]raft.Machine{money.New()}, groups.Machines()...) }
-	require.NoError(s, raft.ReplayBackup(s.restore(to).Backup, s.network.Key(), machines))
+	require.NoError(s, raft.ReplayBackup(backup, s.network.Key(), machines))
 	for channel, history := range groups.MachineOf("").Histories() {
 		used[channel] = history.Recent()[0].Ms
 	}
@@ -47,5 +51,35 @@ func TestALeftOutChannelsUsageIsNotBilledToItsNamesake(t *testing.T) {
 		s.must(as("beta"), &pb.Channel{Name: "news", Account: "beta", StreamKeyHash: key("beta's")})
 		s.use("news", 2000)
 		require.Equal(t, map[string]uint64{"news": 2000}, s.restoredUsage(s.hash()))
+	})
+}
+
+func TestAnHourThatTwoBranchesShareHasTheUsageOfBoth(t *testing.T) {
+	const symptom = "the hour has only the larger total"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	inSaga(t, func(s *saga) {
+		s.createChannel("news", "first")
+		s.loseBranch(func() { s.use("news", 6000) })
+		s.use("news", 2000)
+		require.EqualValues(t, 8000, s.restoredUsage(s.hash())["news"], symptom)
+	})
+}
+
+func TestARestoreKeepsTheUsageOfTheLastMinute(t *testing.T) {
+	const symptom = "the archive does not have it yet"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	inSaga(t, func(s *saga) {
+		s.createChannel("news", "first")
+		s.use("news", 2000)
+		go s.used(&moneyv1.Batch_Usage{Channel: "news", Hour: 500_000, Ms: 6000})
+		defer time.Sleep(time.Minute)
+		time.Sleep(30 * time.Second)
+		out, err := s.replay("")
+		require.NoError(t, err)
+		require.EqualValues(t, 6000, s.usageIn(out.Backup)["news"], symptom)
 	})
 }

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAConvictsWholeBondIsHeldPastAHole(t *testing.T) {
@@ -104,5 +106,29 @@ func TestAnAcquittedWorkersJoinIsListedToBeEnteredAgain(t *testing.T) {
 		s.enterAll(lines[:2])
 		s.must(as("new"), commandIn(t, lines[2]).GetJoinWorker())
 		require.Equal(t, pb.Worker_STANDING_ACTIVE, s.worker("honest").Standing)
+	})
+}
+
+func TestAConvictsBondIsTakenFromAFundingThoughTheUpgradeIsNotFinal(t *testing.T) {
+	const symptom = "its operator keeps the bond"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	inSaga(t, func(s *saga) {
+		old, m := &moneyv1.Snapshot{}, money.New()
+		require.NoError(t, proto.Unmarshal(s.m.Snapshot(), old))
+		old.Version, s.version = 6, 6
+		snapshot, err := proto.Marshal(old)
+		require.NoError(t, err)
+		require.NoError(t, m.Restore(snapshot))
+		s.newDisks()
+		s.run(m)
+		s.must(admin, &pb.CreateOperatorRequest{Name: "shady", Key: key("shady")})
+		before := s.lose()
+		s.must(admin, &pb.FundOperatorRequest{RequestId: "first", Operator: "shady", Amount: bond})
+		s.must(as("shady"), s.join("shady", "cheat", 0))
+		c := s.convict("cheat")
+		s.enterAll(s.restore(before).EnterAgain)
+		require.EqualValues(t, bond, s.m.Conviction(c.Id).GetHeld(), symptom)
 	})
 }

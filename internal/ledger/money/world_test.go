@@ -1,6 +1,7 @@
 package money_test
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"strconv"
@@ -28,6 +29,8 @@ type world struct {
 	// unixMs dates its commands.
 	unixMs     int64
 	leadership uint64
+	// version, if set, is that of its commands.
+	version uint32
 	// twin, if set, is given every command too.
 	twin *money.Machine
 	// applied, if set, hears of every command.
@@ -92,7 +95,7 @@ func command(caller *moneyv1.Caller, change proto.Message) *moneyv1.Command {
 
 func (w *world) do(caller *moneyv1.Caller, change proto.Message) money.Result {
 	cmd := command(caller, change)
-	cmd.Version, cmd.UnixMs, cmd.Leadership = version.Newest, w.unixMs, w.leadership
+	cmd.Version, cmd.UnixMs, cmd.Leadership = cmp.Or(w.version, version.Newest), w.unixMs, w.leadership
 	entry := money.Encode(cmd)
 	result := w.m.Apply(entry).(money.Result)
 	if w.applied != nil {

@@ -25,4 +25,4 @@ A second tester found that the fix listed a join as superseded though an overtur
 ## Cost
 
 About 100 bytes of archive for each conviction. Such a worker must join again after an overturn.
-Until version 7 is active, the bond gets only what the operator has at the restore, since nodes of version 6 would not take the rest.
+Until version 7 is active, the bond gets only what the operator has at the restore, since nodes of version 6 would not take the rest. To take it on newer nodes alone would part their states. `TestAConvictsBondIsTakenFromAFundingThoughTheUpgradeIsNotFinal` is marked.

@@ -21,4 +21,5 @@ Each node archives the sessions that it applies. A restore gives them back from 
 ## Cost
 
 Up to 200 bytes of archive for each connection. No sender waits for the archive, so the last quarter second can be lost, as can what is in a hole or was archived by version 6.
+Such a recording is taken once more, since nothing that is left tells it from a new connection. `TestARecordedConnectionIsRefusedAfterARestoreThoughNoArchiveHasIt` is marked.
 A push whose start was taken just as the ledger was lost, and never answered, is `fenced` if it repeats that nonce.

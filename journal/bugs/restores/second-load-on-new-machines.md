@@ -23,3 +23,4 @@ I first also built a command that paused a running ledger, for when the machine 
 ## Cost
 
 A restored ledger starts up to 3 s later for each member that does not answer. If no machine that answers has the note, nothing tells the second load from a first: the file and the machines are the same. `TestASecondLoadOnNewMachinesAloneStartsPaused` is marked as expected to fail.
+To pause for a file's age was not built. Its only date is the lost ledger's last, so a late first restore would pause too, and the `release` that ends a pause also frees withdrawals.

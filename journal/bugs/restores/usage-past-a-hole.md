@@ -20,4 +20,10 @@ Left-out batches raise the totals too, once their channels have been carried ove
 
 ## Cost
 
-A restore reads the left-out files once more. If two branches both broadcast in one hour, it gets the larger total, and not the sum.
+A restore reads the left-out files once more.
+
+## Still open
+
+If two branches both broadcast in one hour, it gets the larger total. Both totals include what came before they parted, and the files need not say how much that was, so their sum could bill it twice. No fix was built. `TestAnHourThatTwoBranchesShareHasTheUsageOfBoth` is marked.
+
+Usage is archived once a minute, so a restore after a crash loses the last. `TestARestoreKeepsTheUsageOfTheLastMinute` is marked.
