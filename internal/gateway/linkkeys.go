@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -44,7 +45,7 @@ func (g *gateway) judgingRequests(next http.Handler) http.HandlerFunc {
 		case errors.Is(err, errKeyRevoked):
 			http.Error(w, err.Error(), http.StatusForbidden)
 		case err != nil:
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			ingest.WriteRefusal(w, ingest.Reword(ingest.ErrUnavailable, err.Error()), "")
 		default:
 			next.ServeHTTP(w, r)
 		}
