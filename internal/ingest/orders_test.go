@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -158,16 +161,156 @@ func TestAnOrderKeepsOutAnUploaderThatJustGoesOn(t *testing.T) {
 	}
 }
 
+// An endedUploader has had its first files listed, and then `channel end`. It makes one every 2 s.
+type endedUploader struct {
+	*uploads
+	lossySender
+	number     func(index int) int
+	made       int
+	ledgerDown atomic.Bool
+	requests   sync.WaitGroup
+}
+
+const listedBeforeOrder = 7
+
+// goOn sends so many files, and reads no answer.
+func (e *endedUploader) goOn(files int) {
+	for range files {
+		to, number, file := e.uploads, e.number(e.made), e.file(e.made)
+		e.requests.Go(func() { to.put(number, file) })
+		e.lose(1)
+	}
+}
+
+// lose makes so many files that reach no gateway.
+func (e *endedUploader) lose(files int) {
+	e.made += files
+	time.Sleep(time.Duration(files) * 2 * time.Second)
+}
+
+// afterAnOrder plays a story with timestamps that go on, and with ones that are reset. It returns how many more files should be listed.
+func afterAnOrder(t *testing.T, number func(index int) int, story func(*endedUploader) int) {
+	for _, resets := range []bool{false, true} {
+		withUploads(t, func(u *uploads) {
+			e := &endedUploader{lossySender: lossySender{resetsClock: resets}, number: number}
+			e.uploads = u.beside(memberInOutage{member{u.group, 1}, &e.ledgerDown})
+			e.goOn(listedBeforeOrder)
+			u.group.order()
+			more := story(e)
+			e.requests.Wait()
+			assert.Len(u.t, u.order(), listedBeforeOrder+more, "%s; timestamps are reset: %t", cameBack, resets)
+		})
+	}
+}
+
+func byTheDate(index int) int { return 1_800_000_000 + 2*index }
+func inLaps(index int) int    { return index % 5 }
+
+func checkOrderOutlastsOutages(t *testing.T, number func(index int) int) {
+	for name, outage := range map[string]func(e *endedUploader, files int){
+		"ledger": func(e *endedUploader, files int) {
+			e.ledgerDown.Store(true)
+			e.goOn(files)
+			e.ledgerDown.Store(false)
+		},
+		"owner": func(e *endedUploader, files int) {
+			e.lose(files)
+			e.uploads = e.beside(member{e.group, 1})
+		},
+		"forwarder": func(e *endedUploader, files int) {
+			e.lose(files)
+			e.uploads = e.beside(member{e.group, 2})
+		},
+	} {
+		for _, files := range []int{0, 8, 9, 10, 11, 12, 21, 70} {
+			t.Run(fmt.Sprint(name, " for ", files, " files"), func(t *testing.T) {
+				afterAnOrder(t, number, func(e *endedUploader) int {
+					e.goOn(2)
+					outage(e, files)
+					e.goOn(12)
+					return 0
+				})
+			})
+		}
+	}
+}
+
 // See journal/bugs/ingest/ended-uploader-returns-after-a-fault.md.
 func TestAnOrderOutlastsAnOutageThoughFilesAreNumberedByTheDate(t *testing.T) {
-	const symptom, date = "the outage passed for a pause", 1_800_000_000
-	if knownbug.Fails(t, symptom) {
+	checkOrderOutlastsOutages(t, byTheDate)
+}
+
+func TestAnOrderOutlastsAnOutageThoughNumbersCountSeconds(t *testing.T) {
+	checkOrderOutlastsOutages(t, func(index int) int { return 100 + 2*index })
+}
+
+func TestAnOrderOutlastsAnOutageThoughNumbersWrap(t *testing.T) { checkOrderOutlastsOutages(t, inLaps) }
+
+func TestAnOrderOutlastsAnOutageOfAnyLength(t *testing.T) {
+	checkOrderOutlastsOutages(t, func(index int) int { return index })
+}
+
+func TestAPauseAfterAnOutageLiftsAnOrder(t *testing.T) {
+	for _, number := range []func(int) int{byTheDate, inLaps} {
+		afterAnOrder(t, number, func(e *endedUploader) int {
+			e.ledgerDown.Store(true)
+			e.goOn(10)
+			e.ledgerDown.Store(false)
+			e.lose(8)
+			e.goOn(8)
+			return 8
+		})
+	}
+}
+
+func TestARestartInMidLapLiftsAnOrder(t *testing.T) {
+	afterAnOrder(t, inLaps, func(e *endedUploader) int {
+		if e.goOn(5); !e.resetsClock {
+			return 0 // Its timestamps would show the restart.
+		}
+		e.made += 3
+		e.goOn(12)
+		return 12
+	})
+}
+
+// A file waits while one with a lower number is arriving, so a lap's first is refused before the last of the lap before.
+func TestAnOrderHoldsThoughWrappedFilesAreSentAsTheyAreMade(t *testing.T) {
+	afterAnOrder(t, inLaps, func(e *endedUploader) int {
+		for range 40 {
+			path, file := fmt.Sprintf("/live/%s/%d.ts", key, e.number(e.made)), e.file(e.made)
+			body, sender := io.Pipe()
+			e.requests.Go(func() { e.request(http.MethodPut, path, body); body.Close() })
+			e.requests.Go(func() {
+				for part := range slices.Chunk(file, len(file)/20+1) {
+					_, _ = sender.Write(part)
+					time.Sleep(101 * time.Millisecond)
+				}
+				sender.Close()
+			})
+			e.lose(1)
+		}
+		return 0
+	})
+}
+
+const cameBack = "the wrong files are listed"
+
+func TestAnOrderOutlastsARestoreAndARestartOfTheGateway(t *testing.T) {
+	if knownbug.Fails(t, cameBack) {
 		return
 	}
 	withUploads(t, func(u *uploads) {
-		assert.Equal(u.t, http.StatusOK, u.under(key, "", date, 0))
+		u.send(0, 2)
 		u.group.order()
-		time.Sleep(24 * time.Second)
-		assert.Equal(u.t, http.StatusConflict, u.under(key, "", date+24, 12), symptom)
+		u.refused(3, http.StatusConflict)
+		restored := u.beside(member{newGroup(u.pipeline), 1})
+		assert.Equal(u.t, http.StatusConflict, restored.under(key, "", 4, 4), cameBack)
 	})
+}
+
+func TestAnOrderOutlastsAFirstWrapThoughTimestampsAreReset(t *testing.T) {
+	if !knownbug.Fails(t, cameBack) {
+		afterAnOrder(t, func(index int) int { return index % 10 }, func(e *endedUploader) int { e.goOn(6); return 0 })
+	}
 }

@@ -134,6 +134,7 @@ func (c *channel) claim(claim playlist.UploadClaim) (*playlist.Uploads, error) {
 	defer c.server.AfterAwake(claimTimeout, cancel)()
 	uploads, err := c.server.gateway.ClaimUploads(ctx, c.name, claim)
 	if err != nil {
+		c.server.missUploads()
 		return nil, fmt.Errorf("%w: %w", errNoGroup, err)
 	}
 	c.server.mu.Lock()
@@ -298,7 +299,7 @@ func (c *channel) stuckSince(f *file) time.Time {
 func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Context().Err() == nil }
 
 func (c *channel) judge(f *file) (verdict, *entry) {
-	c.history.liftOrders(&f.described, f.arrival.at)
+	c.history.reviewOrders(&f.described, f.arrival.at, c.server.listeningSince(f.request))
 	return c.history.judge(&f.described, f.arrival.at.Add(-f.arrival.doubt), time.Now())
 }
 

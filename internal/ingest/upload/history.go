@@ -56,6 +56,10 @@ type outsider struct {
 	// If `channel end` has ordered it off, it stays out until it has paused itself for playlist.OffAir.
 	replaced, ordered bool
 	standby           ingest.UploadStandby
+	// wrapsAfter is the last number of its laps, if it had wrapped before an order. Otherwise it is 0.
+	wrapsAfter uint64
+	// traced has the last files that it was followed to under an order. They may be judged again, in any order.
+	traced []playlist.UploadFile
 }
 
 // run returns the entries of the newest broadcast.
@@ -170,7 +174,7 @@ func (h *history) outsiderOf(f *playlist.UploadFile, now time.Time) (found *outs
 	for _, o := range h.outsiders {
 		// An id is enough, unless it is on air again or begins anew.
 		byID := f.Host == 0 && f.Sender == o.last.Sender && f.Number > 0 && cursor != nil && cursor.File.Sender != f.Sender
-		goesOn := o.ordered && (o.skipsTo(f) || cursor == nil && o.hasPassed(f))
+		goesOn := o.ordered && (o.skipsTo(f) || slices.Contains(o.traced, *f) || cursor == nil && o.hasPassed(f))
 		if (byID || goesOn || o.mayHaveMade(f, now)) && (found == nil || o.fitsBetter(f, found)) {
 			found = o
 		}
@@ -208,7 +212,7 @@ func (h *history) refuse(f playlist.UploadFile, now time.Time) *outsider {
 	if o == nil {
 		o = h.oust(&f, now)
 	}
-	if !comesAfter(&f, &o.last) || comesAfter(&o.last, &f) {
+	if newer := !comesAfter(&f, &o.last) || comesAfter(&o.last, &f); newer && !slices.Contains(o.traced, f) {
 		o.last, o.lastCame = f, now
 	}
 	h.contested, h.refused, o.heard = now, &f, now

@@ -2,6 +2,7 @@ package upload
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,10 @@ func (h *history) obeyOrder(heard time.Time) {
 	h.obeyed = h.broadcast
 	if run := h.run(); len(run) > 0 {
 		last := run[len(run)-1]
-		h.oust(&last.File, heard).lastCame = last.arrived
+		o := h.oust(&last.File, heard)
+		if o.lastCame = last.arrived; h.hasWrapped() {
+			o.wrapsAfter = h.highestNumber()
+		}
 	}
 	for _, o := range h.outsiders {
 		o.ordered = true
@@ -30,13 +34,66 @@ func (h *history) obeyOrder(heard time.Time) {
 
 func (h *history) endedByOrder() bool { return !h.onAir && h.obeyed == h.broadcast }
 
-// liftOrders frees a file's sender from an order, if it had paused before the file arrived.
-func (h *history) liftOrders(f *playlist.UploadFile, arrived time.Time) {
+// reviewOrders frees a file's sender from an order if it had paused before the file arrived, and follows it to that file if it may have gone on.
+// Files that it sent before listening may have been missed.
+func (h *history) reviewOrders(f *playlist.UploadFile, arrived, listening time.Time) {
+	cursor := h.cursor()
+	mayBeOnAir := cursor != nil && sameSource(&cursor.File, f)
 	for _, o := range h.outsiders {
-		if o.ordered && o.last.Sender == f.Sender && (hasID(f) || comesAfter(&o.last, f)) {
-			o.ordered = o.pauseBefore(f, arrived) < playlist.OffAir+length(&o.last)
+		switch {
+		case !o.ordered || o.last.Sender != f.Sender:
+		case slices.Contains(o.traced, *f):
+			o.ordered = !o.wasHeardToPause(arrived, listening)
+		case !mayBeOnAir && sameSource(&o.last, f) && (o.wrapsTo(f, arrived) || o.wentOnUnheard(f, arrived, listening)):
+			o.trace(f, arrived)
+		case hasID(f) || comesAfter(&o.last, f):
+			o.ordered = !o.isPause(o.pauseBefore(f, arrived))
+			if o.ordered && !mayBeOnAir && comesAfter(&o.last, f) && o.mayHaveMade(f, arrived) {
+				o.trace(f, arrived) // The next may be refused first.
+			}
 		}
 	}
+}
+
+func (o *outsider) trace(f *playlist.UploadFile, arrived time.Time) {
+	o.traced = append(slices.Clip(o.traced[max(len(o.traced)+1-playlist.RememberedUploads, 0):]), *f) // Ended shares the array.
+	if !arrived.Before(o.lastCame) {
+		o.last, o.lastCame, o.heard = *f, arrived, latest(o.heard, arrived)
+	}
+}
+
+func sameSource(a, b *playlist.UploadFile) bool { return sameSeries(a, b) && a.Host == b.Host }
+
+func (o *outsider) isPause(silence time.Duration) bool {
+	return silence >= playlist.OffAir+length(&o.last)
+}
+
+func (o *outsider) wasHeardToPause(arrived, listening time.Time) bool {
+	return o.isPause(arrived.Sub(latest(o.heard, listening)))
+}
+
+// wrapsTo reports whether a file begins the outsider's next lap, on time. Under reset timestamps nothing else tells it from a restart.
+func (o *outsider) wrapsTo(f *playlist.UploadFile, arrived time.Time) bool {
+	endedLap := o.wrapsAfter > 0 && o.last.Number == o.wrapsAfter
+	return endedLap && f.Number <= 1 && resetsClock(&o.last, f) && arrived.Sub(o.lastCame) < length(f)+dueSlack
+}
+
+// wentOnUnheard reports whether the outsider can have sent without a pause up to a file, in a time when uploads were missed.
+func (o *outsider) wentOnUnheard(f *playlist.UploadFile, arrived, listening time.Time) bool {
+	noneMissed := listening.Before(o.lastCame) && listening.Before(arrived)
+	if noneMissed || o.wasHeardToPause(arrived, listening) {
+		return false
+	}
+	passed := arrived.Sub(o.lastCame)
+	switch {
+	case !resetsClock(&o.last, f):
+		return f.Begin.Sub(o.from.End) >= -tolerance(&o.from) && !o.isPause(passed-f.Begin.Sub(o.last.End))
+	case o.wrapsAfter > 0:
+		return true
+	case f.Number > o.last.Number && f.Stem == o.last.Stem:
+		return !o.isPause(passed - time.Duration(min(f.Number-o.last.Number-1, 1<<20))*length(&o.last))
+	}
+	return f.Number > 1
 }
 
 // skipsTo reports whether a file's number shows that the outsider has made others since its last, which were not judged here.

@@ -30,6 +30,8 @@ type request struct {
 	body *body
 	// role says why another gateway has forwarded it, if one has.
 	role role
+	// forwarderListening is when that one last may have missed an upload.
+	forwarderListening time.Time
 	// name is the file's, or that of the playlist's last file.
 	name name
 	// closing says that it is a playlist, and lastFiles has the last that this names.
@@ -52,6 +54,9 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 	if forwarded {
 		r.readForwardingHeaders()
 	}
+	if s.Unread(r.Came) > dueSlack {
+		s.missUploads()
+	}
 	defer s.track(r)()
 	kept := false
 	defer func() {
@@ -59,7 +64,9 @@ func (s *Server) serve(w http.ResponseWriter, hr *http.Request, forwarded bool) 
 			r.body.release()
 		}
 	}()
-	switch err := s.admit(w, r); {
+	err := s.admit(w, r)
+	s.missIfOwnFault(err)
+	switch {
 	case err == nil:
 	case forwarded && anotherMayServe(err):
 		http.Error(w, err.Error(), statusDeclined)

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 )
@@ -34,6 +36,8 @@ type Server struct {
 	name    string
 	gateway ingest.Gateway
 	peers   Peers
+	// listening is when it last may have missed an upload.
+	listening atomic.Pointer[time.Time]
 
 	// serving ends when Drain is called. broadcasts counts those that have not finished.
 	serving    context.Context
@@ -50,6 +54,7 @@ type Server struct {
 func New(intake *ingest.Server, gateway ingest.Gateway, name string, peers Peers) *Server {
 	s := &Server{Server: intake, Ended: new(Ended), name: name, gateway: gateway, peers: peers, channels: map[string]*channel{}, requests: map[*request]chan struct{}{}}
 	s.serving, s.stop = context.WithCancelCause(context.Background())
+	s.missUploads()
 	s.Handler, s.Forwarded = s.routes(false), s.routes(true)
 	return s
 }

@@ -17,6 +17,28 @@ A restarted gateway knew only the last file from before the order, and took one 
 My first fix passed those and failed on real processes. It timed a file from when it was judged, and files wait out an outage in the gateway. A fourth story covers that.
 A second tester then found two more faults, each now a story. Files that had waited were judged newest first, and one over 10 s older was listed. And my fix kept off, for good, a sender that had truly paused but names its files by the time of day. Numbers that rise faster than files can have been made now prove nothing.
 
-**What stays.** Numbers that follow the clock run on while their sender rests, and numbers that wrap show nothing, so for those an outage is still a pause. With wrapped numbers and reset timestamps, the next 0 is a restart to all appearances. So is a restore that the gateway's process does not outlive. `rotate-key` and `suspend` hold through both.
+## Numbers that wrap or follow the clock
 
-**Cost.** Under a kilobyte for a day, for each channel whose uploader goes on after an order.
+Such numbers cannot show that their sender went on, so an outage was still its pause. After a 40 s pause of the ledger, 10 of 12 kinds of stock ffmpeg were back on air: all but the two that count their files.
+Nothing in the files can mend that, since one that counts seconds and has truly paused sends the very same ones. Only the gateway knows the difference.
+
+**Fix.** Each gateway notes when it last may have missed an upload: at its start, after a pause, and at each failed call of the playlist group or refusal for its own trouble. A forwarded request brings that time along.
+A silence before it is a pause only if the files show one. So the first of the other ways is taken after all: its start covers the time down, and the note is of no sender's.
+Under reset timestamps, a punctual 0 after the last number of a known lap is a wrap, and no restart.
+
+| What failed | Cause | Now |
+|---|---|---|
+| About one run in ten of the new test | A waiting file was known only while it was its sender's newest, and each waiting file judges the others | The last 64 are remembered |
+| Wrapping ffmpeg, on real processes | A lap's last file waits for the 0 that is arriving, and was a stranger's once that had been refused. It needed no outage, only 30 s since the order | The same |
+
+**Tests.** `TestAnOrderOutlastsAnOutageThoughFilesAreNumberedByTheDate` and the three after it, of whose 96 stories 58 failed, and `TestAnOrderHoldsThoughWrappedFilesAreSentAsTheyAreMade`.
+The first had been marked, and is rewritten. It had no outage, only a sender that was silent for 24 s at a healthy gateway, which the story "until it pauses, though its numbers count seconds" lets back in.
+
+**What stays.** `rotate-key` and `suspend` hold through all of these.
+
+- A restore that the gateway's process does not outlive.
+- Under reset timestamps, an order that comes before the first wrap. The next 0 is a restart to all appearances.
+- A sender of such numbers whose files reach no gateway for 12 s, and then one that had no trouble. That is a pause to all appearances.
+
+**Cost.** Up to 4 KB for a day, for each uploader that goes on after an order. If its files cannot show a pause, one that it makes during an outage does not count. It must pause again, or use a new id.
+So must one that wraps, resets its timestamps, and restarts under its old id during an outage or just when its next lap is due.
