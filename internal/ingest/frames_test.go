@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 // dropped returns how much the channel's health says was dropped, with some words in its cause.
@@ -52,9 +53,13 @@ func TestAnSRTCallerThatVanishesIsPlayedOutAndThenLost(t *testing.T) {
 func TestSRTThatAStoppingServerCannotPlayOutIsNamed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{startTakes: 23 * time.Second})
-	sendSRT(t, w.srt, 15*time.Second, slices.Concat(piece(0, 2000), piece(1, 2000), piece(2, 2000)))
+	// The first packet has a whole segment, whose start holds up the two behind it.
+	const packetBytes = 7 * mpegts.PacketBytes
+	first := filler.Fill(0, 640, 360, []mpegts.Time{0, 90_000, 180_000, 183_000, 186_000}, packetBytes)
+	require.Len(t, first, packetBytes)
+	sendSRT(t, w.srt, 15*time.Second, slices.Concat(first, piece(2, 2000)[:2*packetBytes]))
 	w.stop()
-	require.Positive(t, w.dropped(ingest.DroppedData, "SRT packets"))
+	require.Equal(t, 2, w.dropped(ingest.DroppedData, "SRT packets"))
 }
 
 func TestCuePointsInRTMPAreNamedAndTheEncodersSettingsAreNot(t *testing.T) {
