@@ -268,7 +268,8 @@ func (b *Broadcast) trailer(f *Flight, c datedChunk) segment.Trailer {
 	// The segment before may have been lost since this one began.
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
 	f.unread = c.unread
-	b.activity.lastCut.Store(&cutSegment{f.header.Broadcast, f.header.Position, earliest(c.due.Add(length), ingested)})
+	endDue := earliest(c.due.Add(length), ingested)
+	b.activity.lastCut.Store(&cutSegment{f.header.Broadcast, f.header.Position, endDue, b.request.Buffer.early(b.activity.lastCut.Load(), length, endDue)})
 	b.unanswered.Sent(f.name(), ingested)
 	end := segment.Trailer{Ingested: ingested}
 	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}

@@ -45,6 +45,8 @@ type Request struct {
 	Remote    string
 	// Backup says that the encoder came by a backup URL.
 	Backup bool
+	// Buffer is set if its frames pass through one.
+	Buffer *LatencyBuffer `json:"-"`
 	// Channel is set by Server.Admit, once the key is known to be good.
 	Channel string
 	// Admitted says that Pipeline.Admit has just passed this request, and need not judge it again.

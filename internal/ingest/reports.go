@@ -67,6 +67,8 @@ type cutSegment struct {
 	broadcast uint64
 	position  proof.Position
 	endDue    time.Time
+	// early is how much later that would have been, had its latency buffer not been emptied.
+	early time.Duration
 }
 
 // startReports returns nil if the broadcast cannot be reported, and so cannot be a standby.
@@ -211,6 +213,7 @@ func (e *reported) report() *pb.EncoderReport {
 	}
 	if cut := e.broadcast.activity.lastCut.Load(); cut != nil && cut.broadcast == report.Broadcast {
 		report.CutBefore, report.SinceCutDueMs = uint64(cut.position+1), uint32(max(time.Since(cut.endDue), 0).Milliseconds())
+		report.CutEarlyMs = uint32(cut.early.Milliseconds())
 	}
 	return report
 }
@@ -226,7 +229,7 @@ func (e *reported) observe(status *pb.AirStatus) {
 	case e.watch.Surplus(now, e.id, status):
 		b.stop(errTooManyStandbys)
 	default:
-		cue := e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Flow: e.flow}, status)
+		cue := e.watch.Observe(now, standby.Encoder{Backup: e.request.Backup, Latency: e.request.Buffer.latency(), Flow: e.flow}, status)
 		// Any other standby waits for a frame, which shows that it is alive. By this one's next, its spares would be too old.
 		if b.standby.cue.Store(&datedCue{cue, now}); cue != nil && e.flow.BetweenBursts() {
 			go b.changeRoleBetweenBursts()

@@ -214,6 +214,9 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	defer stop(nil)
 	channel := ingest.ChannelOf(r.StreamKey)
 	peer := &caller{conn: conn, server: s, channel: channel, pieces: pieces, stop: stop, stopped: ctx.Done()}
+	var stats gosrt.Statistics
+	conn.Stats(&stats)
+	peer.buffer.Latency, r.Buffer = time.Duration(stats.Instantaneous.MsRecvTsbPdDelay)*time.Millisecond, &peer.buffer
 	listener.log.peers.Store(conn.SocketId(), peer)
 	defer listener.log.peers.Delete(conn.SocketId())
 	var end error
@@ -239,6 +242,7 @@ type caller struct {
 	conn    gosrt.Conn
 	server  *ingest.Server
 	channel string
+	buffer  ingest.LatencyBuffer
 	// pieces have left the library, and wait for the segmenter.
 	pieces chan []byte
 	stop   context.CancelCauseFunc
@@ -379,6 +383,7 @@ func (g *eavesdropper) playOut(ctx context.Context) {
 // drain lets a caller that has left come to its own end, which closes its playlist.
 func (p *caller) drain() {
 	const patience = 3 * time.Second
+	p.buffer.NoteEmptying()
 	if p.playOut(true); p.left.Load() {
 		select {
 		case <-p.stopped:

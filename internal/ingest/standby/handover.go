@@ -27,12 +27,35 @@ type videoEnd struct {
 	broadcast uint64
 	// due has when the video before each of the last few positions was.
 	due map[uint64]time.Time
+	// Video that is dated after emptied was taken from a latency buffer before its time. This standby gets the last of it so much later.
+	emptied time.Time
+	later   time.Duration
+}
+
+// observeEmptying takes each status, for a standby whose own buffer has that latency.
+func (v *videoEnd) observeEmptying(cutDue time.Time, latency time.Duration, s *pb.AirStatus) {
+	if s.CutEarlyMs == 0 {
+		return
+	}
+	if v.emptied.IsZero() {
+		v.emptied = cutDue.Add(-Pause) // The first such segments may have overtaken the report.
+	}
+	unlisted := time.Duration(s.CutBefore-min(s.CutBefore, s.VideoBefore)) * deadlines.SegmentLength
+	v.later = min(max(ms(s.CutEarlyMs)-unlisted, 0), latency)
+}
+
+// atStandby returns when the standby gets the frame that the sender on air had at a time.
+func (v *videoEnd) atStandby(at time.Time) time.Time {
+	if at.After(v.emptied) {
+		return at.Add(v.later)
+	}
+	return at
 }
 
 // observe takes each status. A segment may have ended late, after a stall or in a backlog, so the earliest that any of the last few implies is the truth.
-func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
+func (v *videoEnd) observe(now time.Time, latency time.Duration, s *pb.AirStatus) time.Time {
 	if v.due == nil || v.broadcast != s.Broadcast {
-		v.broadcast, v.due = s.Broadcast, map[uint64]time.Time{}
+		*v = videoEnd{broadcast: s.Broadcast, due: map[uint64]time.Time{}}
 	}
 	maps.DeleteFunc(v.due, func(position uint64, _ time.Time) bool {
 		return position+uint64(len(s.LastSegmentsMs)) < s.VideoBefore || position > s.VideoBefore+playlist.MaxAhead
@@ -45,15 +68,16 @@ func (v *videoEnd) observe(now time.Time, s *pb.AirStatus) time.Time {
 	if was, known := v.due[s.CutBefore]; s.CutBefore != 0 && (!known || !s.Uploaded || cutDue.Before(was)) {
 		v.due[s.CutBefore] = cutDue
 	}
-	ends := []time.Time{now.Add(-ms(s.SinceSegmentMs)), v.due[s.VideoBefore]}
+	v.observeEmptying(cutDue, latency, s)
+	ends := []time.Time{v.atStandby(now.Add(-ms(s.SinceSegmentMs))), v.atStandby(v.due[s.VideoBefore])}
 	if s.CutBefore == 0 { // Its process, or the leader, is of the last release.
-		ends = append(ends, now.Add(-ms(s.SilentMs)))
+		ends = append(ends, v.atStandby(now.Add(-ms(s.SilentMs))))
 	}
 	position, after := s.VideoBefore, time.Duration(0)
 	for _, length := range s.LastSegmentsMs {
 		position, after = position-1, after+ms(length)
 		if due, known := v.due[position]; known {
-			ends = append(ends, due.Add(after))
+			ends = append(ends, v.atStandby(due).Add(after))
 		}
 	}
 	return slices.MinFunc(ends, time.Time.Compare)
@@ -65,7 +89,7 @@ func (w *Watch) cue(reason playlist.Reason, f *Flow, s *pb.AirStatus, end time.T
 	if s.Broadcast == 0 || ms(s.SinceSegmentMs) > playlist.Silence {
 		return c
 	}
-	c.Next, c.Shown = proof.Position(s.VideoBefore), w.videoEnd.due[s.VideoBefore]
+	c.Next, c.Shown = proof.Position(s.VideoBefore), w.videoEnd.atStandby(w.videoEnd.due[s.VideoBefore])
 	if c.From = end.Add(-overlap); s.BurstMs > 0 {
 		c.From = c.From.Add(-moreAfterBursts)
 	}
@@ -96,7 +120,7 @@ type HeldFile struct {
 // ObserveUpload is Observe for an uploader that a backup has replaced. If there is no cue, hold says whether the file may still get one.
 func (w *Watch) ObserveUpload(now time.Time, f HeldFile, s *pb.AirStatus) (_ *Cue, hold bool) {
 	var even Flow
-	end, patience := w.videoEnd.observe(now, s), lostAfter(s)
+	end, patience := w.videoEnd.observe(now, 0, s), lostAfter(s)
 	if s.Incomplete { // The backup's process may not have found a new leader yet.
 		patience = publisherLostAfter
 	}

@@ -40,6 +40,8 @@ type kind struct {
 	awaitsAnswers bool
 	// latency is how long before they are sent its frames were captured.
 	latency time.Duration
+	// buffered says that they spend that time in its process's latency buffer.
+	buffered bool
 	// segmentBytes also sets how many frames a segment has.
 	segmentBytes int
 	// memory, if not 0, is the budget of its process.
@@ -81,6 +83,9 @@ type encoder struct {
 	losesNextAnswer, overLimit atomic.Bool
 	beforeStart                atomic.Pointer[func()]
 	end                        context.CancelCauseFunc
+	// buffer may be nil. unripe is how much more of it is read at once, since its process is stopping.
+	buffer *ingest.LatencyBuffer
+	unripe atomic.Int64
 	// cause is why it was disconnected, once done is closed.
 	done  chan struct{}
 	cause error
@@ -106,7 +111,10 @@ func (n *network) connectAs(k kind, name string, backup bool) *encoder {
 		go e.upload(ctx, upload.New(server, e, "gateway", e))
 		return e
 	}
-	b, err := server.Begin(context.Background(), ingest.Request{StreamKey: streamKey, Protocol: k.protocol, Backup: backup, Ends: n.endsSoFar()})
+	if k.buffered {
+		e.buffer = &ingest.LatencyBuffer{Latency: k.latency}
+	}
+	b, err := server.Begin(context.Background(), ingest.Request{StreamKey: streamKey, Protocol: k.protocol, Backup: backup, Buffer: e.buffer, Ends: n.endsSoFar()})
 	require.NoError(n.t, err)
 	pieces := make(chan []byte, 1<<12)
 	if k.rushes {
@@ -177,7 +185,7 @@ func (e *encoder) send(ctx context.Context, write func([]byte)) {
 			}
 			if i == 0 {
 				e.mu.Lock()
-				e.captured = append(e.captured, time.Now().Add(-e.latency))
+				e.captured = append(e.captured, time.Now().Add(-cmp.Or(time.Duration(e.unripe.Load()), e.latency)))
 				e.mu.Unlock()
 			}
 			next := (i + 1) * len(data) / perSegment
@@ -198,8 +206,18 @@ func (e *encoder) send(ctx context.Context, write func([]byte)) {
 	<-ctx.Done()
 }
 
+// stopProcess empties the latency buffer, and then ends the connection.
+func (e *encoder) stopProcess() {
+	e.buffer.NoteEmptying()
+	e.unripe.Store(int64(e.latency))
+}
+
 func (e *encoder) awaitFrame(ctx context.Context, step time.Duration) bool {
-	if !e.rushes {
+	if e.unripe.Load() > 0 {
+		if e.unripe.Add(-int64(step)) <= 0 {
+			e.end(ingest.ErrStopping)
+		}
+	} else if !e.rushes {
 		time.Sleep(step)
 	}
 	for e.silent.Load() && ctx.Err() == nil {

@@ -45,6 +45,8 @@ const (
 type Encoder struct {
 	// Backup says that it came by a backup URL.
 	Backup bool
+	// Latency is how long its frames wait in SRT's buffer.
+	Latency time.Duration
 	Flow
 }
 
@@ -205,7 +207,7 @@ func (w *Watch) Observe(now time.Time, e Encoder, s *pb.AirStatus) *Cue {
 		w.broadcast, w.pulse, w.changed = s.Broadcast, s.Pulse, now
 	}
 	w.answered = now
-	end := w.videoEnd.observe(now, s)
+	end := w.videoEnd.observe(now, e.Latency, s)
 
 	// Both may share a source or an uplink, so a stall that the standby has had too is no failure of the other.
 	patience := lostAfter(s)

@@ -153,6 +153,7 @@ func (r *Roster) addSender(now time.Time, m *Machine, s *pb.AirStatus) {
 			s.BurstMs = max(s.BurstMs, report.BurstMs)
 			if report.CutBefore != 0 {
 				s.CutBefore, s.SinceCutDueMs = report.CutBefore, report.SinceCutDueMs+uint32(now.Sub(report.at).Milliseconds())
+				s.CutEarlyMs = report.CutEarlyMs
 			}
 			s.AwaitsSegment = s.AwaitsSegment || m.channels[s.Channel].lacksSegmentBefore(proof.Position(report.EndedBefore))
 		}

@@ -54,6 +54,8 @@ type EncoderReport struct {
 	// The position after the last segment that it has cut, or 0, and how long ago that segment's end was due from the encoder.
 	CutBefore     uint64 `protobuf:"varint,15,opt,name=cut_before,json=cutBefore" json:"cut_before,omitempty"`
 	SinceCutDueMs uint32 `protobuf:"varint,16,opt,name=since_cut_due_ms,json=sinceCutDueMs" json:"since_cut_due_ms,omitempty"`
+	// How much later that would have been, had a process that stops not emptied SRT's latency buffer.
+	CutEarlyMs    uint32 `protobuf:"varint,17,opt,name=cut_early_ms,json=cutEarlyMs" json:"cut_early_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *EncoderReport) GetSinceCutDueMs() uint32 {
 	return 0
 }
 
+func (x *EncoderReport) GetCutEarlyMs() uint32 {
+	if x != nil {
+		return x.CutEarlyMs
+	}
+	return 0
+}
+
 type EncoderReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*EncoderReport       `protobuf:"bytes,1,rep,name=reports" json:"reports,omitempty"`
@@ -285,6 +294,7 @@ type AirStatus struct {
 	// From its sender's newest report, or its last upload.
 	CutBefore     uint64 `protobuf:"varint,22,opt,name=cut_before,json=cutBefore" json:"cut_before,omitempty"`
 	SinceCutDueMs uint32 `protobuf:"varint,23,opt,name=since_cut_due_ms,json=sinceCutDueMs" json:"since_cut_due_ms,omitempty"`
+	CutEarlyMs    uint32 `protobuf:"varint,28,opt,name=cut_early_ms,json=cutEarlyMs" json:"cut_early_ms,omitempty"`
 	// The position after the newest segment that has ended and is no gap.
 	VideoBefore uint64 `protobuf:"varint,24,opt,name=video_before,json=videoBefore" json:"video_before,omitempty"`
 	// The lengths of that segment and of a few before it, newest first, as far as a gap or a discontinuity.
@@ -488,6 +498,13 @@ func (x *AirStatus) GetSinceCutDueMs() uint32 {
 	return 0
 }
 
+func (x *AirStatus) GetCutEarlyMs() uint32 {
+	if x != nil {
+		return x.CutEarlyMs
+	}
+	return 0
+}
+
 func (x *AirStatus) GetVideoBefore() uint64 {
 	if x != nil {
 		return x.VideoBefore
@@ -565,7 +582,7 @@ var File_tombola_playlist_v1_encoders_proto protoreflect.FileDescriptor
 
 const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\n" +
-	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xc4\x03\n" +
+	"\"tombola/playlist/v1/encoders.proto\x12\x13tombola.playlist.v1\"\xe6\x03\n" +
 	"\rEncoderReport\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x1a\n" +
@@ -584,9 +601,11 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\bburst_ms\x18\x0e \x01(\rR\aburstMs\x12\x1d\n" +
 	"\n" +
 	"cut_before\x18\x0f \x01(\x04R\tcutBefore\x12'\n" +
-	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\"N\n" +
+	"\x10since_cut_due_ms\x18\x10 \x01(\rR\rsinceCutDueMs\x12 \n" +
+	"\fcut_early_ms\x18\x11 \x01(\rR\n" +
+	"cutEarlyMs\"N\n" +
 	"\x0eEncoderReports\x12<\n" +
-	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\xf4\x06\n" +
+	"\areports\x18\x01 \x03(\v2\".tombola.playlist.v1.EncoderReportR\areports\"\x96\a\n" +
 	"\tAirStatus\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\tbroadcast\x18\x02 \x01(\x04R\tbroadcast\x12\x12\n" +
@@ -614,7 +633,9 @@ const file_tombola_playlist_v1_encoders_proto_rawDesc = "" +
 	"\x0eawaits_segment\x18\x15 \x01(\bR\rawaitsSegment\x12\x1d\n" +
 	"\n" +
 	"cut_before\x18\x16 \x01(\x04R\tcutBefore\x12'\n" +
-	"\x10since_cut_due_ms\x18\x17 \x01(\rR\rsinceCutDueMs\x12!\n" +
+	"\x10since_cut_due_ms\x18\x17 \x01(\rR\rsinceCutDueMs\x12 \n" +
+	"\fcut_early_ms\x18\x1c \x01(\rR\n" +
+	"cutEarlyMs\x12!\n" +
 	"\fvideo_before\x18\x18 \x01(\x04R\vvideoBefore\x12(\n" +
 	"\x10last_segments_ms\x18\x19 \x03(\rR\x0elastSegmentsMs\x12)\n" +
 	"\x10frequent_uploads\x18\x1a \x01(\bR\x0ffrequentUploads\x12%\n" +
