@@ -14,6 +14,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/version"
 )
 
@@ -197,6 +198,18 @@ func TestAFileFromBeforeTheUpgradeWasFinalPaysNothingTwice(t *testing.T) {
 		}
 		require.Equal(t, price, d.restartAndWin())
 	}
+}
+
+// See journal/bugs/payments/debt-before-finalize.md.
+func TestADebtFromBeforeTheUpgradeWasFinalOutlastsItsGateway(t *testing.T) {
+	const symptom = "the worker loses its pay"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	d := owing(t, 1e6, version.Oldest)
+	d.report()
+	d.version = version.Newest
+	require.Equal(t, price+1, d.restartAndWin(), symptom)
 }
 
 func TestTheCoverOfAPossibleCopyGoesBackIfItsGatewayDies(t *testing.T) {

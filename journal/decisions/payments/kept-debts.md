@@ -35,7 +35,7 @@ A run that pays a kept debt itself lodges the debt with its ticket, in case the 
 
 `TestADebtIsPaidOnceFromAnyFileAtAnyTime` has the 200 seeds.
 
-**Left.** The ledger remembers none of this before the upgrade is final, so it ignores a debt that was kept before then. A lost or damaged disk loses a debt that no ledger node had heard of.
+**Left.** The ledger remembers none of this before the upgrade is final, so it [ignores a debt that was kept before then](../../bugs/payments/debt-before-finalize.md). A lost or damaged disk loses a debt that no ledger node had heard of.
 If the ledger pays a debt whose ticket was tallied and then died unlodged or expired, the statement counts both as issued. No money moves by that.
 
 **Not kept:** a result that could be a copy, and still waits for its 20 in time. It is not earned, and the count is in memory.
