@@ -24,6 +24,8 @@ type relay struct {
 	cut    atomic.Bool
 	// While hold is locked, those connections keep their bytes, to pass them on afterwards.
 	hold sync.Mutex
+	// wrapAnswers, if set, stands between the node and those connections.
+	wrapAnswers func(io.Reader) io.Reader
 }
 
 // front moves a ledger node behind the relay, before its files are written.
@@ -58,7 +60,11 @@ func (r *relay) serve(client net.Conn, address string) {
 		return nil, errors.New("only looking")
 	}}).Handshake()
 	go r.pump(server, io.MultiReader(&peek.read, client), doomed)
-	r.pump(client, server, doomed)
+	answers := io.Reader(server)
+	if doomed && r.wrapAnswers != nil {
+		answers = r.wrapAnswers(server)
+	}
+	r.pump(client, answers, doomed)
 }
 
 // pump ends a connection that has lost bytes as soon as it could carry more.

@@ -190,27 +190,38 @@ func (p *Pipeline) onceShown(t *transcoding, bill func(*playlist.View)) {
 	p.openTasks.Add(1)
 	go func() {
 		defer p.openTasks.Add(-1)
-		for began := time.Now(); time.Since(began) < showWithin && p.Fleet.Round() < t.billBy && !p.Peers.Draining(); {
-			if view := p.readPast(t.Header); view != nil {
-				t.state.shown.Store(uint64(view.Next()))
-				bill(view)
-				return
-			}
+		ctx, cancel := p.whileBillMayWait(t.billBy)
+		defer cancel()
+		view := p.readPast(ctx, t.Header)
+		if view != nil {
+			t.state.shown.Store(uint64(view.Next()))
 		}
-		bill(nil)
+		bill(view)
 	}()
 }
 
-// readPast returns a playlist that has reached a position or has ended, or nil after a short wait.
-func (p *Pipeline) readPast(h *proof.Header) *playlist.View {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
-	if err != nil || view.Next() <= h.Position && (!view.Ended || view.Broadcast < h.Broadcast) {
-		pace.Sleep(ctx, checkEvery)
-		return nil
+// whileBillMayWait returns a context that ends after showWithin, in a round, or when the gateway stops.
+func (p *Pipeline) whileBillMayWait(billBy ticket.Round) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(context.Background(), showWithin)
+	go func() {
+		defer cancel()
+		for pace.Sleep(ctx, checkEvery) && p.Fleet.Round() < billBy && !p.Peers.Draining() {
+			continue
+		}
+	}()
+	return ctx, cancel
+}
+
+// readPast returns a playlist that has reached a position or has ended, or nil once ctx ends.
+// A read has no time limit of its own: the next would go to the back of a busy ledger's queue, and fare no better.
+func (p *Pipeline) readPast(ctx context.Context, h *proof.Header) *playlist.View {
+	for again := true; again; again = pace.Sleep(ctx, checkEvery) {
+		view, err := p.Playlists.Read(ctx, h.Channel, &h.Position)
+		if err == nil && (view.Next() > h.Position || view.Ended && view.Broadcast >= h.Broadcast) {
+			return view
+		}
 	}
-	return view
+	return nil
 }
 
 // entryIn returns nil if there is no playlist, or if it does not show the segment's position.
