@@ -158,7 +158,7 @@ func (s *Server) begin(ctx context.Context, r Request, prepare func(*Broadcast) 
 			b.stop(errIdle)
 		}
 	})
-	b.cutter, b.lastCut = b.newCutter(), time.Now()
+	b.cutter, b.lastCut, b.activity.lastFrame = b.newCutter(), time.Now(), time.Now()
 	b.reported = s.startReports(b)
 	if r.Backup && b.reported != nil {
 		b.standBy()
@@ -194,7 +194,7 @@ func (b *Broadcast) TakeTrouble() error {
 
 // Add takes the stream's next frame. Call it inside Feed.
 func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
-	b.activity.gotFrame.Store(true)
+	b.activity.noteFrame(time.Now())
 	if err := b.cutter.Add(codec, frame); err != nil {
 		return err
 	}

@@ -60,6 +60,17 @@ type activity struct {
 	// gotFrame says that one has come since the last report.
 	gotFrame atomic.Bool
 	lastCut  atomic.Pointer[cutSegment]
+	// lastBreak is the last wait of over a standby.Pause between two frames. Only the feeding goroutine uses lastFrame.
+	lastBreak atomic.Int64
+	lastFrame time.Time
+}
+
+func (a *activity) noteFrame(now time.Time) {
+	if waited := now.Sub(a.lastFrame); waited > standby.Pause {
+		a.lastBreak.Store(int64(waited))
+	}
+	a.lastFrame = now
+	a.gotFrame.Store(true)
 }
 
 // A cutSegment has ended on air. endDue is when its last frame was due from the encoder.
@@ -184,7 +195,9 @@ func (r *reporter) tick(paused, publisher bool) (reports []*pb.EncoderReport, ru
 // measure counts in ticks, so a pause of this process is no silence of the encoder.
 func (e *reported) measure(paused bool) {
 	input := &e.broadcast.activity
-	e.flow.Tick(input.gotFrame.Swap(false), input.reading.Load(), paused)
+	gotFrame := input.gotFrame.Swap(false)
+	e.flow.TimedBreak = time.Duration(input.lastBreak.Load())
+	e.flow.Tick(gotFrame, input.reading.Load(), paused)
 	e.unreported += standby.ReportEvery
 	if e.broadcast.Number() != 0 {
 		e.watch = standby.Watch{}

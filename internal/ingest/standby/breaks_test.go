@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ingest/standby"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
@@ -24,6 +25,14 @@ func TestASecondStallThatBothShareIsNoFailure(t *testing.T) {
 			}
 			s.requireStarts("primary")
 		})
+	}
+}
+
+func TestABreakHasOneLengthHoweverTheTicksFall(t *testing.T) {
+	for _, counted := range []time.Duration{9500 * time.Millisecond, 9750 * time.Millisecond, 10 * time.Second} {
+		flow := standby.Flow{Silent: counted, TimedBreak: 10 * time.Second}
+		flow.Tick(true, false, false)
+		require.Equal(t, 9750*time.Millisecond, flow.Burst)
 	}
 }
 

@@ -54,8 +54,10 @@ type Encoder struct {
 type Flow struct {
 	// Silent is how long its process has waited for a frame, and Steady how long ago that was last SilentAfter.
 	Silent, Steady time.Duration
-	// Burst is its last break, a silence of over a Pause. It is 0 unless breaks keep coming.
+	// Burst is its last break, a silence of over a Pause, less the tick that ended it. It is 0 unless breaks keep coming.
 	Burst time.Duration
+	// TimedBreak is that break by the clock, to be set before each Tick. A count of ticks can be one off either way.
+	TimedBreak time.Duration
 	// stall is its newest break, if that is longer than its bursts explain, until sinceBreak shows that it is over.
 	stall, sinceBreak time.Duration
 	// flowing adds up the ticks in which frames came, since its last break ended.
@@ -85,7 +87,7 @@ func (f *Flow) Tick(gotFrame, waiting, paused bool) {
 func (f *Flow) endSilence() {
 	if f.Silent > Pause {
 		if !f.even() {
-			f.Burst = min(f.Silent, longestBurst)
+			f.Burst = min(max(f.TimedBreak, f.Silent)-ReportEvery, f.Silent+ReportEvery, longestBurst)
 		}
 		f.flowing = 0
 	}
