@@ -10,4 +10,4 @@
 
 **Test.** `TestANewKeyStopsABroadcastWhoseGatewayDies`, in `e2e`.
 
-**Cost.** The call now waits for the playlist group. A segment that is being transcoded then becomes a gap. While the ledger's leader is of the last release and the gateway is not, only silence closes the playlist.
+**Cost.** The call now waits for the playlist group. A segment that is still arriving is then dropped with no gap, as at `channel end`. `f416694f` made a gap of it. While the ledger's leader is of the last release and the gateway is not, only silence closes the playlist.
