@@ -156,8 +156,12 @@ func (c *recordingCheck) compareLength(media *m3u8.Media) error {
 func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, rendition string) (expected string, _ error) {
 	e := c.entries[number]
 	has := func(name string) bool { return slices.Contains(e.Renditions, proof.RenditionName(name)) }
+	discontinuity := e.Discontinuity || c.forChromium && listed.Gap
 	if !has(rendition) && !listed.Gap {
 		rendition = path.Dir(listed.URI) // Another stands in for it.
+		if c.forChromium && rendition == proof.SourceRendition && listed.Discontinuity {
+			discontinuity = true // That player needs one to turn to the source.
+		}
 	}
 	duration := time.Duration(e.DurationMs) * time.Millisecond
 	switch {
@@ -167,7 +171,7 @@ func (c *recordingCheck) compareEntry(number int, listed *m3u8.MediaSegment, ren
 		return "", errors.New("the playlist has a segment where the recorder signed for none")
 	case listed.Duration.Round(time.Millisecond) != duration:
 		return "", fmt.Errorf("the playlist gives it %v, and the recorder signed for %v: it was moved or altered", listed.Duration, duration)
-	case listed.Discontinuity != (e.Discontinuity || c.forChromium && listed.Gap):
+	case listed.Discontinuity != discontinuity:
 		return "", errors.New("the playlist and the recorder differ on whether it follows a discontinuity")
 	case listed.DateTime != nil && !listed.DateTime.Equal(dateOf(e.Time)):
 		return "", fmt.Errorf("the playlist dates it %s, and the recorder %s", listed.DateTime.Format(time.RFC3339Nano), dateOf(e.Time).Format(time.RFC3339Nano))

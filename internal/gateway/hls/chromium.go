@@ -20,7 +20,7 @@ import (
 //   - It finds its place by the dates, to the nearest second. So it fetches a shorter segment again while that is the newest.
 //   - When it starts or resumes with no segment left to fetch, it reloads the playlist once, and needs that to list another.
 //   - It cannot cross a gap that has no discontinuity, and does not turn to another rendition at one.
-//   - It cannot change to a rendition with B-frames, whose decoding times are earlier, unless the picture's size changes too.
+//   - It cannot change to a rendition with B-frames, whose decoding times are earlier, but at a discontinuity or a change of size.
 //
 // Other players need the dates, and should not wait. So it gets playlists of its own, with the same positions.
 
@@ -78,14 +78,14 @@ func withoutSourceOfARungsSize(variants []*variant) []*variant {
 }
 
 // appendForChromium writes an entry without its date. Where only this rendition is missing, it lists the smallest picture.
-func appendForChromium(b []byte, entry playlist.Entry, rendition string) []byte {
+func appendForChromium(b []byte, entry playlist.Entry, rendition string, turnsToSource bool) []byte {
 	if find(&entry, rendition) == nil && rendition != proof.AudioRendition {
 		pictures := slices.DeleteFunc(slices.Clone(entry.Renditions), func(r playlist.Rendition) bool { return r.Height == 0 })
 		if len(pictures) > 0 {
 			rendition = slices.MinFunc(pictures, func(x, y playlist.Rendition) int { return cmp.Compare(x.Height, y.Height) }).Name
 		}
 	}
-	hole := entry.Gap() || rendition != proof.AudioRendition && !entry.HasPicture()
+	hole := entry.Gap() || rendition != proof.AudioRendition && (turnsToSource || !entry.HasPicture())
 	return appendSegment(appendStart(b, entry.Discontinuity || hole, 0), &entry, rendition, url.PathEscape(rendition))
 }
 

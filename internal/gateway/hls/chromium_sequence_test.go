@@ -22,3 +22,17 @@ func TestAGapsDiscontinuityIsStillCountedOnceItHasLeftChromiumsPlaylist(t *testi
 		require.Contains(t, string(renderMedia(later, rung, standard)), "DISCONTINUITY-SEQUENCE:0\n")
 	}
 }
+
+func TestChromiumGetsADiscontinuityWhereTheSourceBeginsToStandIn(t *testing.T) {
+	entries, rung := newOrigin().entries(0, 4), proof.DefaultLadder()[0]
+	for _, i := range []int{1, 2} {
+		entries[i].Renditions = []playlist.Rendition{{Name: proof.SourceRendition, Height: rung.Height}}
+	}
+	view := &playlist.View{Entries: entries}
+	require.Regexp(t, `SEQUENCE:0\n#EXTINF.*\n720p/.*\n#EXT-X-DISCONTINUITY\n(#EXTINF.*\nsource/.*\n){2}#EXTINF.*\n720p/.*\n$`, string(renderMedia(view, rung, chromium)))
+	for view.Access.FirstOwn = 1; view.Access.FirstOwn < 4; view.Access.FirstOwn++ {
+		later := string(renderMedia(view.Own(), rung, chromium))
+		require.NotContains(t, later, "#EXT-X-DISCONTINUITY\n")
+		require.Contains(t, later, "DISCONTINUITY-SEQUENCE:1\n")
+	}
+}

@@ -36,7 +36,7 @@ func renderMedia(view *playlist.View, rung proof.Profile, form form) []byte {
 	for i := range view.Entries {
 		entry := &view.Entries[i]
 		if form == chromium {
-			b = appendForChromium(b, *entry, rendition)
+			b = appendForChromium(b, *entry, rendition, i > 0 && entry.TurnsToSource(&view.Entries[i-1]))
 			continue
 		}
 		b = appendStart(b, entry.Discontinuity, entry.Time)

@@ -87,7 +87,11 @@ func (v *View) after(hidden func(Entry) bool) *View {
 		if rest.First++; kept[0].Discontinuity {
 			rest.Discontinuities++
 		}
-		rest.Holes.count(entryInfo{discontinuity: kept[0].Discontinuity, gap: kept[0].Gap(), hasPicture: kept[0].HasPicture()})
+		infos := []entryInfo{kept[0].info()}
+		if len(kept) > 1 {
+			infos = append(infos, kept[1].info())
+		}
+		rest.Holes.count(infos)
 	}
 	rest.keep(kept, max(len(kept)-len(v.Entries), 0))
 	if rest.Parts = partsFrom(v.Parts, Cursor{Position: rest.oldest()}); hidesOpen {

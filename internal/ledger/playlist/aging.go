@@ -195,7 +195,7 @@ func (s *window) retire(now Time, version uint32, grew bool) {
 			s.discontinuities++
 		}
 		if version >= version7 {
-			s.holes.count(listed[i])
+			s.holes.count(listed[i:])
 		}
 	}
 	s.removed += n

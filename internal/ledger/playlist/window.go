@@ -34,7 +34,12 @@ type entryInfo struct {
 	durationMs, bytes  uint32
 	discontinuity, gap bool
 	hasPicture         bool
+	transcoded         bool
 	source             proof.Hash // zero for a position that was never opened
+}
+
+func (e *Entry) info() entryInfo {
+	return entryInfo{until: e.Until, durationMs: e.DurationMs, discontinuity: e.Discontinuity, gap: e.Gap(), hasPicture: e.HasPicture(), transcoded: e.isTranscoded()}
 }
 
 func (s *window) listed() []entryInfo { return s.infos[s.removed:] }
@@ -50,7 +55,9 @@ func (s *window) add(e *Entry, source proof.Hash) {
 	}
 	before := len(s.encoded)
 	s.encoded = appendMessage(s.encoded, &pb.Change{Entries: []*pb.Entry{e.proto()}})
-	s.infos = append(s.infos, entryInfo{e.Until, e.DurationMs, uint32(len(s.encoded) - before), e.Discontinuity, e.Gap(), e.HasPicture(), source})
+	info := e.info()
+	info.bytes, info.source = uint32(len(s.encoded)-before), source
+	s.infos = append(s.infos, info)
 	if s.nextDate = 0; e.Time != 0 {
 		s.nextDate = e.Time + uint64(e.DurationMs)
 	}

@@ -135,10 +135,13 @@ func (l *Library) pageText(ctx context.Context, head *recording.Head, key pageTe
 // renderEntries writes a date only where a player could not work it out from the durations.
 func renderEntries(entries []recording.Entry, first int, choices []string, forChromium bool) (text []byte) {
 	var impliedDate uint64
+	var sourceStoodIn bool
 	for i := range entries {
 		e := &entries[i]
 		listed := recording.Choose(e.Listing, choices)
-		if e.Discontinuity || forChromium && listed == nil {
+		// The source may have B-frames, to which Chromium cannot change in mid-stream.
+		sourceStandsIn := listed != nil && listed.Name == proof.SourceRendition && listed.Name != choices[0]
+		if e.Discontinuity || forChromium && (listed == nil || sourceStandsIn && !sourceStoodIn) {
 			text = append(text, "#EXT-X-DISCONTINUITY\n"...)
 		}
 		if date := e.Listing.Time; !forChromium && date != 0 && (date != impliedDate || e.Discontinuity) {
@@ -151,7 +154,7 @@ func renderEntries(entries []recording.Entry, first int, choices []string, forCh
 			file = SegmentFile(listed.Name, first+i, listed.Hash)
 		}
 		text = fmt.Appendf(text, "#EXTINF:%d.%03d,\n%s\n", e.DurationMs/1000, e.DurationMs%1000, file)
-		impliedDate = e.Listing.Time + uint64(e.DurationMs)
+		impliedDate, sourceStoodIn = e.Listing.Time+uint64(e.DurationMs), sourceStandsIn
 	}
 	return text
 }
