@@ -55,3 +55,18 @@ func TestARefusedClipLeavesItsReferenceFree(t *testing.T) {
 	_, err = w.admin.NewClip(t.Context(), request)
 	require.NoError(t, err)
 }
+
+func TestEveryRepeatOfARefusedClipIsToldWhy(t *testing.T) {
+	w := newWorld(t)
+	writer := recordingtest.Begin(t, w.store, news, 1)
+	writer.Content = func(string, int) []byte { return []byte("no MP4 can have this") }
+	request := library.ClipRequest{Recording: writer.Write("ss.").Name(), Reference: "goal"}
+	var asking sync.WaitGroup
+	for range 16 {
+		asking.Go(func() {
+			_, err := w.admin.NewClip(t.Context(), request)
+			assert.ErrorContains(t, err, "cannot go on past its second 0")
+		})
+	}
+	asking.Wait()
+}

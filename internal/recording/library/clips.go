@@ -1,6 +1,7 @@
 package library
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -42,19 +43,33 @@ func (l *Library) fillClip(ctx context.Context, plan clipPlan) (Summary, error) 
 		return Summary{}, err
 	}
 	if clip.Deleted {
-		return Summary{}, recording.ErrNotFound
+		return Summary{}, l.whyGone(ctx, plan)
 	}
 	_, err = l.ledger.AnnounceRecording(ctx, &pb.AnnounceRecordingRequest{Id: plan.ID})
 	return summarize(clip.Head), err
 }
 
-// copyToClip writes the MP4 and then the packs that the clip lacks. The last makes it ready.
-func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipPlan) (recording.Tip, error) {
+// whyGone tells a clip that was deleted from one that a repeat of its request refused.
+func (l *Library) whyGone(ctx context.Context, plan clipPlan) error {
+	source, entries, err := l.plannedEntries(ctx, plan)
+	if err == nil {
+		_, err = l.makeMP4(ctx, source, entries)
+	}
+	return cmp.Or(err, recording.ErrNotFound)
+}
+
+func (l *Library) plannedEntries(ctx context.Context, plan clipPlan) (*recording.Head, []recording.Entry, error) {
 	source, err := l.head(ctx, plan.Source.Channel, plan.Source.ID, 0)
 	if err != nil {
-		return clip, err
+		return nil, nil, err
 	}
 	entries, err := l.entries(ctx, source, plan.First, plan.Last)
+	return source, entries, err
+}
+
+// copyToClip writes the MP4 and then the packs that the clip lacks. The last makes it ready.
+func (l *Library) copyToClip(ctx context.Context, clip recording.Tip, plan clipPlan) (recording.Tip, error) {
+	source, entries, err := l.plannedEntries(ctx, plan)
 	if err != nil {
 		return clip, err
 	}
