@@ -251,3 +251,12 @@ func TestThePlayerCountsSecondsAsThePlaylistDoes(t *testing.T) {
 	require.Equal(t, "1010,1011", p.eval(`[...document.querySelectorAll("#segments li")].map((tile) => tile.textContent)`))
 	require.Equal(t, "16,16", p.eval(`(({at, end}) => [Math.round(at), end])(`+thePlayer+`.status.seekable)`))
 }
+
+func TestThePlayerLeavesOutTheGapsThatCloseARecording(t *testing.T) {
+	t.Parallel()
+	n := startNetworkToRewind(t)
+	id := n.storePastBroadcast("news", 12, 0, 9, 10, 11)
+	p := openPlayer(t, n.Gateways[0].URL()+"/watch/"+id+"#t=12")
+	p.shows("#state", "^The recording has ended$")
+	require.Equal(t, "16,16", p.eval(`(({at, end}) => [Math.round(at), end])(`+thePlayer+`.status.seekable)`))
+}

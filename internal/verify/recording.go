@@ -214,7 +214,9 @@ func (c *recordingCheck) chooseRenditions(ctx context.Context) (recorded []strin
 func (c *recordingCheck) describe(r *RecordingReport) {
 	r.ID, r.Channel, r.Recorder, r.Ready = c.manifest.ID, c.manifest.Channel, c.manifest.Recorder.Name, c.manifest.Ready
 	for _, e := range c.entries {
-		r.StartedAt, r.EndedAt = cmp.Or(r.StartedAt, dateOf(e.Time)), dateOf(e.Time+uint64(e.DurationMs))
+		if e.Time != 0 { // A gap may have no date.
+			r.StartedAt, r.EndedAt = cmp.Or(r.StartedAt, dateOf(e.Time)), dateOf(e.Time+uint64(e.DurationMs))
+		}
 		if e.Gap == proof.GapLost {
 			r.Lost++
 		}

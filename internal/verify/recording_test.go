@@ -174,3 +174,12 @@ func TestAnExportOfSeveralPagesGoesOnWhereItStoppedAndSparesOtherFiles(t *testin
 	folder = filepath.Join(folder, "720p")
 	require.ErrorContains(t, without(""), "has other files")
 }
+
+func TestGapsWithNoDateDoNotDateARecording(t *testing.T) {
+	store := recordingtest.NewStore(t)
+	w := recordingtest.Begin(t, store, recordingtest.News, 1).Write("uss.")
+	got, err := verify.Export(t.Context(), recordingtest.Network, w.Manifest.ID, filesOf(t, store, w.Name()), t.TempDir())
+	require.NoError(t, err)
+	require.EqualValues(t, prooftest.Time+2000, got.StartedAt.UnixMilli())
+	require.EqualValues(t, prooftest.Time+6000, got.EndedAt.UnixMilli())
+}

@@ -28,6 +28,8 @@ export class Recording {
   #end;
   /** The first entry that is no gap. Seconds count from its start, as those of playlists and clips do. */
   #first = { number: 0, start: 0 };
+  /** @type {number | undefined} where the gaps begin that close a ready recording, which playlists and clips leave out too */
+  #closingGaps;
 
   /**
    * @param {{network: string, channel: string, id: string}} identity what the manifest and each proof must name
@@ -54,7 +56,7 @@ export class Recording {
   }
 
   get seconds() {
-    return (this.#manifest?.pages.at(-1)?.endMs ?? 0) / 1000 - this.#first.start;
+    return (this.#closingGaps ?? (this.#refs.at(-1)?.endMs ?? 0) / 1000) - this.#first.start;
   }
 
   /** When its newest video was captured, in Unix ms, or 0. */
@@ -72,6 +74,18 @@ export class Recording {
     const manifest = await this.#read(signal, "manifest", (data) => verifyManifest(this.#identity, data));
     if (!this.ready && manifest.entries >= this.entries) this.#manifest = manifest;
     await this.#findFirst(signal);
+    if (this.ready) this.#closingGaps ??= await this.#findClosingGaps(signal);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #findClosingGaps(signal) {
+    let gapsStart;
+    for (let number = this.entries - 1; number >= 0; number--) {
+      const { start, renditions } = await this.#signedEntry(signal, number);
+      if (renditions.length > 0) return gapsStart;
+      gapsStart = start;
+    }
+    return undefined;
   }
 
   /** @param {AbortSignal} signal */

@@ -78,7 +78,7 @@ func SegmentFile(rendition string, entry int) string {
 }
 
 // Write stores one pack, with an entry for each letter: s is a segment, d one after a discontinuity,
-// p one that lacks 240p, g a listed gap and l a lost segment. A final full stop makes the recording ready.
+// p one that lacks 240p, g a listed gap, u one with no date, and l a lost segment. A final full stop makes the recording ready.
 func (w *Writer) Write(letters string) *Writer {
 	draft, ready := w.Draft(), false
 	draft.AddRungs(w.Ladder)
@@ -104,8 +104,11 @@ func (w *Writer) WithSpooledEntry() *recording.Head {
 }
 
 func (w *Writer) entry(number int, letter rune) (recording.Entry, map[proof.Hash][]byte) {
-	e := recording.Entry{DurationMs: 2000, Discontinuity: letter == 'd', Gap: map[rune]proof.GapKind{'g': proof.GapListed, 'l': proof.GapLost}[letter]}
+	e := recording.Entry{DurationMs: 2000, Discontinuity: letter == 'd', Gap: map[rune]proof.GapKind{'g': proof.GapListed, 'u': proof.GapListed, 'l': proof.GapLost}[letter]}
 	e.Position, e.Listing.Time = proof.Position(firstPosition+number), prooftest.Time+2000*uint64(number)
+	if letter == 'u' {
+		e.Listing.Time = 0
+	}
 	blobs := map[proof.Hash][]byte{}
 	var outputs [][]byte
 	for _, rung := range w.Ladder {
