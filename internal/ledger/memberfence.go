@@ -56,8 +56,9 @@ func (c *memberChanges) join(leadership uint64, seen *uint64, m *pb.Member) (*me
 	if change == nil {
 		change = &memberChange{address: m.Address}
 		change.wanted, change.drop = context.WithCancel(context.Background())
-		c.newest[m.Name], c.count = change, c.count+1
+		c.newest[m.Name] = change
 	}
+	c.count++
 	change.calls.Add(1)
 	return change, nil
 }

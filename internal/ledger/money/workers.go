@@ -109,6 +109,9 @@ func (s *state) retire(w *worker) error {
 		s.lockBond(w)
 		s.feed.touch(w.Worker)
 	case pb.Worker_STANDING_RETIRED, pb.Worker_STANDING_UNSPECIFIED:
+		if s.since(version7) {
+			s.feed.touch(w.Worker) // A join that was given up before this must not follow it.
+		}
 		if !s.awaitsRedo() { // Or else a life that is yet to be redone may have joined it again.
 			return nil
 		}

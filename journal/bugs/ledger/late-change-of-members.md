@@ -14,9 +14,11 @@ Changes of settings name the version of their record. Changes of members named n
 
 They do now. The version is the leader's own count of such calls, and not the membership's, since removing a node that is not yet a member leaves that as it is. A call also ends any that is still running for the opposite, such as an addition whose node is copying the ledger.
 
+At first a call was not counted if it repeated the last for that node. A tester showed that a late removal then undid a repeated addition. Every call counts now. The same tester found the same in `worker retire`: for a retired worker it left the version alone, so a late join undid it. From version 7 it moves the version.
+
 ## Tests
 
-`TestAChangeOfMembersThatWasGivenUpDoesNotUndoALaterOne`, in `internal/ledger`.
+`TestAChangeOfMembersThatWasGivenUpDoesNotUndoALaterOne` and `TestALateRemovalDoesNotUndoARepeatedAddition`, in `internal/ledger`. `TestALateJoinDoesNotUndoARepeatedRetirement`, in `internal/ledger/money`.
 
 ## Cost
 
