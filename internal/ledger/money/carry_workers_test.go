@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -115,14 +114,7 @@ func TestAConvictsBondIsTakenFromAFundingThoughTheUpgradeIsNotFinal(t *testing.T
 		return
 	}
 	inSaga(t, func(s *saga) {
-		old, m := &moneyv1.Snapshot{}, money.New()
-		require.NoError(t, proto.Unmarshal(s.m.Snapshot(), old))
-		old.Version, s.version = 6, 6
-		snapshot, err := proto.Marshal(old)
-		require.NoError(t, err)
-		require.NoError(t, m.Restore(snapshot))
-		s.newDisks()
-		s.run(m)
+		s.goBackToVersion6()
 		s.must(admin, &pb.CreateOperatorRequest{Name: "shady", Key: key("shady")})
 		before := s.lose()
 		s.must(admin, &pb.FundOperatorRequest{RequestId: "first", Operator: "shady", Amount: bond})

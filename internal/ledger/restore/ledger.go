@@ -28,6 +28,8 @@ type ledger struct {
 	// sessions is by channel.
 	sessions     map[string][]*moneyv1.Batch_Session
 	leftOutUsage leftOutUsage
+	// leftOutVersion is the highest that was active for a left-out decision. The restore raises the ledger to it, or that decision would lose part of its effect.
+	leftOutVersion uint32
 }
 
 // reset makes new machines for so many groups.

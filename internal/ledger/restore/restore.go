@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/archive"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/version"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -118,6 +119,9 @@ func replayArchives(r Request, set *archive.Set, files *files) (*Outcome, error)
 	if ledger.leftOutUsage, err = readLeftOutUsage(set, left.Entries); err != nil {
 		return nil, err
 	}
+	for _, d := range left.Decisions {
+		ledger.leftOutVersion = max(ledger.leftOutVersion, min(money.CommandOf(d.Decision).GetVersion(), version.Newest))
+	}
 	if r.Reached != nil {
 		r.Reached(ledger.money)
 	}
@@ -184,7 +188,7 @@ func describeAll(ends []*archive.End) []End {
 
 // finish applies the restore itself, which begins a new branch of the ledger's history.
 func (o *Outcome) finish(l *ledger, found *moneyv1.Replay, decisions []leftOut) (err error) {
-	cmd := &moneyv1.Command{Version: l.money.ActiveVersion(), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
+	cmd := &moneyv1.Command{Version: max(l.money.ActiveVersion(), l.leftOutVersion), Leadership: rand.Uint64(), UnixMs: time.Now().UnixMilli()}
 	cmd.Change = &moneyv1.Command_Restore{Restore: &moneyv1.Restore{Replay: found}}
 	if err := l.money.Apply(money.Encode(cmd)).(money.Result).Err; err != nil {
 		return fmt.Errorf("the files end before the ledger had its rules: %w", err)
