@@ -84,8 +84,8 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	}
 	if c.FromBackup == "" {
 		err = ledger.Create(cfg.Dir, id.Certificate.Name, members, network, rules)
-	} else {
-		err = ledger.RestoreFile(cfg.Dir, id.Certificate.Name, members, c.FromBackup)
+	} else if err = ledger.RestoreFile(cfg.Dir, id.Certificate.Name, members, c.FromBackup); err == nil {
+		err = ledger.NoteLoad(cfg, id.Certificate.Name, c.FromBackup)
 	}
 	if err != nil {
 		return err

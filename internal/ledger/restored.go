@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -44,6 +45,28 @@ func RestoreFile(dir, self string, members []raft.Member, path string) error {
 		return durable.WriteFile(loadedAgainFile(dir), nil, 0o600)
 	}
 	_ = durable.WriteFile(note, []byte(sum), 0o600) // The backup's disk may be read-only.
+	return nil
+}
+
+// NoteLoad follows RestoreFile. It leaves notes beside the node's folder and in its archive, which tell of any copy of the file.
+func NoteLoad(cfg Config, self, path string) error {
+	backup, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	name, again := fmt.Sprintf("%.16s.loaded-by-%s", proof.Sum(backup).String(), self), false
+	notes := []string{filepath.Join(cfg.Dir, "..", name), filepath.Join(cfg.archiveDir(), name)}
+	for _, note := range notes {
+		if _, err := os.Stat(note); err == nil {
+			again = true
+		}
+	}
+	for _, note := range notes {
+		_ = durable.WriteFile(note, nil, 0o600) // Either folder may be read-only, or missing.
+	}
+	if again {
+		return durable.WriteFile(loadedAgainFile(cfg.Dir), nil, 0o600)
+	}
 	return nil
 }
 

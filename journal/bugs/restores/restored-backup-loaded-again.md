@@ -14,10 +14,12 @@ The file says that its replay was whole, and that was believed at any age.
 
 `ledger create` leaves a note beside the file. If it finds one, it marks the new folder, and a leader with that mark pauses the ledger before its first draw. It cannot put the pause in the log itself, since all nodes must begin with the same one.
 
+A second tester copied the file to another folder of the same machines, and it was taken for new. So there is also a note beside the node's folder, and one in its archive.
+
 ## Tests
 
-`TestAReplaysOutcomeThatIsLoadedASecondTimeStartsPaused`, in `internal/ledger`.
+`TestAReplaysOutcomeThatIsLoadedASecondTimeStartsPaused`, in `internal/ledger`, and `TestAnotherCopyOfABackupThatWasLoadedBeforeStartsPaused`.
 
 ## Cost
 
-A small file beside the backup. A copy without it is still taken for new.
+Three small files. A machine that has lost them all takes the backup for new.
