@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -278,16 +276,8 @@ func TestARestartInMidLapLiftsAnOrder(t *testing.T) {
 func TestAnOrderHoldsThoughWrappedFilesAreSentAsTheyAreMade(t *testing.T) {
 	afterAnOrder(t, inLaps, func(e *endedUploader) int {
 		for range 40 {
-			path, file := fmt.Sprintf("/live/%s/%d.ts", key, e.number(e.made)), e.file(e.made)
-			body, sender := io.Pipe()
-			e.requests.Go(func() { e.request(http.MethodPut, path, body); body.Close() })
-			e.requests.Go(func() {
-				for part := range slices.Chunk(file, len(file)/20+1) {
-					_, _ = sender.Write(part)
-					time.Sleep(101 * time.Millisecond)
-				}
-				sender.Close()
-			})
+			number, file := e.number(e.made), e.file(e.made)
+			e.requests.Go(func() { e.asMade(fmt.Sprint(number, ".ts"), file) })
 			e.lose(1)
 		}
 		return 0

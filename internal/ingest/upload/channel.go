@@ -71,6 +71,8 @@ type channel struct {
 	backlogSeen time.Time
 	// twinsSeen is when two files last differed only in their bytes.
 	twinsSeen time.Time
+	// unapproved is the last start that failed at the auth webhook.
+	unapproved failedApproval
 	// broadcast cuts the files. cutSerial is that of the last which it was given.
 	broadcast *ingest.Broadcast
 	cutSerial uint64
@@ -300,6 +302,11 @@ func (c *channel) running() bool { return c.broadcast != nil && c.broadcast.Cont
 
 func (c *channel) judge(f *file) (verdict, *entry) {
 	c.history.reviewOrders(&f.described, f.arrival.at, c.server.listeningSince(f.request))
+	if f.head != nil && c.history.endedByOrder() {
+		if begun := newest(c.history.run(), &f.described); begun != nil {
+			return repeat, begun // Even a file 0 is then no film that begins again.
+		}
+	}
 	return c.history.judge(&f.described, f.arrival.at.Add(-f.arrival.doubt), time.Now())
 }
 

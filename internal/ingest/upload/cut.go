@@ -17,6 +17,9 @@ const lastUpload = 5 * time.Second
 
 // start begins a new broadcast with a file. One that is running is closed only if that succeeds.
 func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
+	if c.unapproved.covers(f) {
+		return reply{}, c.unapproved.err
+	}
 	request := f.broadcastRequest()
 	if err := c.server.PreviewUpload(f.ctx, &request, &f.frames); err != nil {
 		c.history.refused = &f.described
@@ -32,11 +35,25 @@ func (c *channel) start(f *file, cue *standby.Cue) (reply, error) {
 		return reply{}, errMoved
 	case errors.Is(err, playlist.ErrStale):
 		return reply{}, ingest.Reword(err, "the upload lay unread in a paused gateway for too long to begin a broadcast; send it again, or go on with the next")
+	case errors.Is(err, ingest.ErrAuthWebhook):
+		c.unapproved = failedApproval{f.named, c.server.Awake(), err}
+		return reply{}, err
 	case err != nil:
 		return reply{}, err
 	}
 	c.history.begin(c.broadcast.Number(), time.Now())
 	return c.add(f), nil
+}
+
+// A failedApproval is a start on which the auth webhook gave no verdict. The files that waited behind it share its refusal, or each would wait longer than the last.
+type failedApproval struct {
+	file playlist.UploadFile
+	at   time.Time
+	err  error
+}
+
+func (a *failedApproval) covers(f *file) bool {
+	return f.readAt.Before(a.at) && sameSource(&a.file, &f.named)
 }
 
 func (f *file) broadcastRequest() ingest.Request {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/crash"
@@ -50,7 +51,7 @@ func (c *channel) stream(f *file, pictureBegun bool) {
 	}
 	now := time.Now()
 	if f.head == nil && c.head == nil && !c.server.stopping() && !c.hasTwins() && c.history.find(&f.described) == nil {
-		if v, _ := c.history.judge(&f.described, now, now); v == next {
+		if v, _ := c.history.judge(&f.described, now, now); v == next && !c.wouldOvertake(f) {
 			f.head = &headStart{entry: c.newEntry(f, now), file: f}
 			c.head = f.head
 		}
@@ -60,6 +61,18 @@ func (c *channel) stream(f *file, pictureBegun bool) {
 		c.broadcast.AddUploadSoFar(&f.frames, f.described, h.frames, pictureBegun)
 		h.frames, h.sum = f.frames.Len(), f.frames.Sum(h.sum, h.frames, f.frames.Len())
 	}
+}
+
+// wouldOvertake reports whether a file that was made before this one waits for some that are missing.
+func (c *channel) wouldOvertake(f *file) bool {
+	whole, _ := c.queue.others(f, c.server.Awake())
+	return slices.ContainsFunc(whole, func(other *file) bool {
+		if !c.history.isMadeAfter(f, other) {
+			return false
+		}
+		theirs, _ := c.judge(other)
+		return theirs == later
+	})
 }
 
 // brokeOff notes a file that could not be read, and ends the segment that it was in the middle of.

@@ -250,7 +250,7 @@ func (h *history) adopt(uploads *playlist.Uploads, now time.Time) {
 		}
 	}
 	if uploads.Ordered && h.obeyed != h.broadcast {
-		h.obeyOrder(now.Add(-uploads.Idle))
+		h.obeyOrder(now.Add(-uploads.Idle), old)
 	}
 }
 

@@ -18,13 +18,18 @@ const (
 )
 
 // obeyOrder keeps every sender that is known from going on. They have no connection that `channel end` could close.
-func (h *history) obeyOrder(heard time.Time) {
+// The files that were cut here may reach further than the record, which has only the start of one that was arriving.
+func (h *history) obeyOrder(heard time.Time, cut []*entry) {
 	h.obeyed = h.broadcast
 	if run := h.run(); len(run) > 0 {
 		last := run[len(run)-1]
 		o := h.oust(&last.File, heard)
-		if o.lastCame = last.arrived; h.hasWrapped() {
-			o.wrapsAfter = h.highestNumber()
+		fullest := h
+		if own := (&history{entries: cut, broadcast: h.broadcast}); len(own.run()) > 0 && own.nextSerial() >= h.nextSerial() {
+			fullest, last = own, cut[len(cut)-1]
+		}
+		if o.last, o.lastCame = last.File, last.arrived; fullest.hasWrapped() {
+			o.wrapsAfter = fullest.highestNumber()
 		}
 	}
 	for _, o := range h.outsiders {
@@ -42,6 +47,8 @@ func (h *history) reviewOrders(f *playlist.UploadFile, arrived, listening time.T
 	for _, o := range h.outsiders {
 		switch {
 		case !o.ordered || o.last.Sender != f.Sender:
+		case o.last.Hash == 0 && sameFile(&o.last, f):
+			o.last, o.lastCame = *f, arrived
 		case slices.Contains(o.traced, *f):
 			o.ordered = !o.wasHeardToPause(arrived, listening)
 		case !mayBeOnAir && sameSource(&o.last, f) && (o.wrapsTo(f, arrived) || o.wentOnUnheard(f, arrived, listening)):

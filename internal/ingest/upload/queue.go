@@ -102,12 +102,24 @@ func (c *channel) arrivesBefore(other, f *file, v verdict) bool {
 	switch {
 	case v == next:
 		return c.head != nil && c.head.file == other
+	case v == later && other.head == nil && c.history.isMadeAfter(other, f):
+		return false
 	case sameSeries(named, &f.named) && named.Number < f.named.Number:
 		return true
 	case v != later && v != stranger, cursor == nil:
 		return false
 	}
 	return c.head != nil && c.head.file == other || sameSeries(named, &cursor.File) && named.Number == cursor.File.Number+1
+}
+
+// isMadeAfter reports whether a file began only when a whole one, which came at its capture pace, was mostly sent.
+// If timestamps are reset and numbers wrap, nothing else orders the two.
+func (h *history) isMadeAfter(arriving, whole *file) bool {
+	cursor, half := h.cursor(), length(&whole.described)/2
+	if cursor == nil || !resetsClock(&cursor.File, &whole.described) || !signsOf(&whole.named, &arriving.named).has(sameAddress) {
+		return false
+	}
+	return arriving.unsized && whole.unsized && whole.readAt.Sub(whole.joined) >= half && arriving.joined.Sub(whole.joined) >= half
 }
 
 // goesBefore orders two whole files, of which the second is not next.

@@ -23,7 +23,7 @@ func (c *channel) hasTwins() bool { return time.Since(c.twinsSeen) < playlist.Of
 // awaitTwin holds each file for dueSlack while such senders are about. It returns errTwins for one whose twin has come, and nil for one that may be judged.
 func (c *channel) awaitTwin(f *file) error {
 	_, inAnotherLap := c.history.placeInLaps(&f.described, f.arrival.at)
-	if cursor := c.history.cursor(); cursor != nil && areTwins(&cursor.File, &f.described) && !inAnotherLap {
+	if cursor := c.history.cursor(); cursor != nil && areTwins(&cursor.File, &f.described) && !inAnotherLap && c.history.missingAtWrap(cursor, &f.described, f.arrival.at) == 0 {
 		f.hasTwin = true
 	} else if !c.hasTwins() {
 		return nil

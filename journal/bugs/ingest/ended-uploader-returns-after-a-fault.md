@@ -30,6 +30,10 @@ Under reset timestamps, a punctual 0 after the last number of a known lap is a w
 |---|---|---|
 | About one run in ten of the new test | A waiting file was known only while it was its sender's newest, and each waiting file judges the others | The last 64 are remembered |
 | Wrapping ffmpeg, on real processes | A lap's last file waits for the 0 that is arriving, and was a stranger's once that had been refused. It needed no outage, only 30 s since the order | The same |
+| Five of 24 such senders, in two runs | The record has only the start of the file that an order meets, so the next seemed late, or not to follow it | The gateway's own copy of that file counts |
+| An order that met a file 0, as a tester found | The rest of that file was taken for its film, sent again | It is the file that it began as: `TestAnOrderHoldsWhicheverFileOfALapIsArriving` |
+
+All 12 now stay off through a 40 s pause of the ledger, or of their gateway, and come back after a true pause.
 
 **Tests.** `TestAnOrderOutlastsAnOutageThoughFilesAreNumberedByTheDate` and the three after it, of whose 96 stories 58 failed, and `TestAnOrderHoldsThoughWrappedFilesAreSentAsTheyAreMade`.
 The first had been marked, and is rewritten. It had no outage, only a sender that was silent for 24 s at a healthy gateway, which the story "until it pauses, though its numbers count seconds" lets back in.

@@ -1,0 +1,85 @@
+package ingest_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+// This file plays uploaders whose numbers wrap, and who send each file as they make it.
+
+// asMade takes just over 2 s to upload a file, so the next has begun when it ends. It returns the status.
+func (u *uploads) asMade(name string, file []byte) int {
+	body, sender := io.Pipe()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer body.Close()
+	sending.Go(func() {
+		for part := range slices.Chunk(file, len(file)/20+1) {
+			_, _ = sender.Write(part)
+			time.Sleep(101 * time.Millisecond)
+		}
+		sender.Close()
+	})
+	return u.request(http.MethodPut, "/live/"+key+"/"+name, body).Code
+}
+
+// streamInLaps returns the indexes of the files that are listed, in their order, and each file's status.
+func (u *uploads) streamInLaps(sender lossySender, files int, lost ...int) (listed, statuses []int) {
+	var requests sync.WaitGroup
+	indexOf, statuses := map[string]int{}, make([]int, files)
+	for i := range files {
+		if file := sender.file(i); !slices.Contains(lost, i) {
+			eachFrame(u.t, file, func(tail string, _ mpegts.Frame) { indexOf[tail] = i })
+			requests.Go(func() { statuses[i] = u.asMade(fmt.Sprintf("@1/%d.ts", i%sender.wrap), file) })
+		}
+		time.Sleep(2 * time.Second)
+	}
+	requests.Wait()
+	for _, s := range u.listed() {
+		eachFrame(u.t, s.Data, func(tail string, _ mpegts.Frame) {
+			if i, known := indexOf[tail]; known {
+				listed = append(listed, i)
+			}
+		})
+	}
+	return slices.Compact(listed), statuses
+}
+
+// See journal/bugs/uploads/streamed-wrap-overtakes.md.
+func TestNoLapOvertakesAStreamedFileThatWaitsBehindALostOne(t *testing.T) {
+	for _, wrap := range []int{2, 3, 4, 7} {
+		for first := 1; first < 2*wrap; first++ {
+			for _, second := range []int{first, first + 1} {
+				t.Run(fmt.Sprintf("laps of %d without %d to %d", wrap, first, second), func(t *testing.T) {
+					withUploads(t, func(u *uploads) {
+						files := 2*wrap + 6
+						listed, statuses := u.streamInLaps(lossySender{wrap: wrap, resetsClock: true}, files, first, second)
+						assert.Equal(u.t, fmt.Sprint(positionsBut(files, first, second)), fmt.Sprint(listed), statuses)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestAnOrderHoldsWhicheverFileOfALapIsArriving(t *testing.T) {
+	const wrap = 4
+	for _, resets := range []bool{false, true} {
+		for during := wrap; during <= 2*wrap; during++ {
+			withUploads(t, func(u *uploads) {
+				time.AfterFunc(time.Duration(2*during+1)*time.Second, u.group.order)
+				listed, _ := u.streamInLaps(lossySender{wrap: wrap, resetsClock: resets}, 4*wrap)
+				assert.Len(u.t, listed, during, "timestamps are reset: %t", resets)
+			})
+		}
+	}
+}
