@@ -32,4 +32,8 @@ Two older faults showed too. A still picture stopped at its second wrap: `TestAS
 A stall of just one lap still gets a lap of gaps, before all of its files. When the first comes, it looks like the loss of that lap. `TestAStallOfJustOneLapMakesNoGaps` is marked.
 So is `TestALoopThatRepeatsItsVeryFirstFileIsListedLapAfterLap`: such a sender never shows a wrap, since its second lap is its first, byte for byte. We did not try to mend that.
 
+**Why the stall stays.** The marked test and the last case of `TestLapsMayBeginAtOneAndBeLostWhole` show the gateway the same thing: punctual files, a silence of one lap, and punctual files from the next number on, all with one timestamp. One wants no gaps and the other four, so no rule passes both.
+We did not undo the rule. A false gap stands for 8 s in which no video was made, and loses none. A missing one hides lost video, which breaks a promise.
+Stock ffmpeg's `stream_segment` does not meet it, since it stalls in mid-file. Stopped three times for just a lap, it had 2 gaps, and 2 or 3 with no wrap.
+
 **Cost.** A film that loops with just the length of a lap, under reset timestamps, is taken for retries unless its first repeat is punctual. That one waits 1.3 s.
