@@ -389,6 +389,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
 - [A good stream key got a final 401 in the first seconds of an outage](bugs/ingest/good-key-gets-401-in-an-outage.md)
 - [An auth webhook that hung held an encoder for 10 s, where the manual said 5](bugs/ingest/hanging-auth-webhook-holds-an-encoder.md)
+- [An ingest process blamed a cut-off gateway for being no gateway](bugs/ingest/link-port-refusal-has-no-header.md)
 - [More than four standbys stayed](bugs/ingest/more-than-four-standbys.md)
 - [An encoder that moved lost a segment to its channel's cap](bugs/ingest/moved-encoder-loses-segment-to-cap.md)
 - [A new key left the playlist open if its gateway restarted](bugs/ingest/new-key-leaves-the-playlist-open.md)
@@ -407,11 +408,13 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A publisher let a segment die on a slow path](bugs/ingest/publisher-slow-path.md)
 - [The publisher succeeded on an empty input](bugs/ingest/publisher-succeeds-on-empty-input.md)
 - [`tombola publish` exited 0 though nothing was listed](bugs/ingest/publisher-succeeds-with-only-gaps.md)
+- [A relay's punctual burst was taken to be late](bugs/ingest/punctual-burst-taken-for-late.md)
 - [A push reopened a closed playlist without the auth webhook](bugs/ingest/push-reopens-without-the-webhook.md)
 - [A sender that was refused still took the channel off air](bugs/ingest/refused-encoder-fences.md)
 - [The first segment after funds returned became a gap](bugs/ingest/refused-position-became-a-gap.md)
 - [A refused push fixed the ladder of a broadcast that had not begun](bugs/ingest/refused-push-fixes-a-ladder.md)
 - [The repeat of a listed segment was refused for funds](bugs/ingest/repeated-push-is-refused.md)
+- [A replaced uploader's video was lost when its backup failed](bugs/ingest/replaced-uploader-loses-video.md)
 - [A recording of a standby's encrypted SRT took the channel](bugs/ingest/replayed-standby-takes-channel.md)
 - [A broadcast that started again skipped segments](bugs/ingest/restart-skips-segments.md)
 - [A returning primary was signed over 30 s in the past](bugs/ingest/returning-primary-has-old-dates.md)
@@ -522,6 +525,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A result that crossed its cancel was paid, and never used](bugs/payments/crossed-result.md)
 - [A gateway's death charged an account for a worker that made nothing](bugs/payments/dead-gateway-charges-for-a-stalled-worker.md)
 - [A dead gateway's refunds took up to 30 minutes](bugs/payments/dead-gateways-refund-comes-late.md)
+- [A debt from before `upgrade finalize` dies with its gateway (open)](bugs/payments/debt-before-finalize.md)
 - [An account's last segment was taken, worked on unpaid, and became a gap](bugs/payments/dry-account-gets-gap.md)
 - [Four more suspicions, tried on real processes](bugs/payments/four-suspicions-tried.md)
 - [The fund kept a cheat's bond for prizes that it never repaid](bugs/payments/fund-keeps-the-bond-share-of-a-denied-refund.md)
@@ -548,6 +552,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A worker seemed to count a result twice](bugs/payments/result-seemed-to-count-twice.md)
 - [A punctual sender is charged for a gap in overload](bugs/payments/sender-charged-in-overload.md)
 - [An honest worker that was silent for over 8 s lost the pay for results that it had made](bugs/payments/silent-worker-loses-pay.md)
+- [A slow ledger left listed segments uncharged](bugs/payments/slow-ledger-makes-listings-free.md)
 - [A slow ledger has the fund repay a cheat's gap](bugs/payments/slow-ledger-repays-a-cheats-gap.md)
 - [A nearly dry account is refused for a few seconds after its channel moves](bugs/payments/small-account-refused-after-a-move.md)
 - [Arrears that both balances had paid went back to the deposit](bugs/payments/split-arrears-go-back-to-the-deposit.md)
@@ -578,6 +583,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A segment that was listed just after recording was turned on could be left out](bugs/recording/first-segment-left-out.md)
 - [Full archives of the ledger stopped all recording](bugs/recording/full-archives.md)
 - [Nothing could be deleted from a full store](bugs/recording/full-store.md)
+- [Gaps at a recording's ends gave a wrong date and a wrong length](bugs/recording/gaps-at-a-recordings-ends.md)
 - [Gateways went on using revoked recorders](bugs/recording/gateways-use-revoked-recorders.md)
 - [A hung folder stopped a live recording's playlist](bugs/recording/hung-folder.md)
 - [A ledger node took its ignorance of a recorder for an empty spool](bugs/recording/ignorance-taken-for-an-empty-spool.md)
@@ -600,6 +606,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [Segments were gone before a late recorder asked](bugs/recording/recorders-late-for-a-segment.md)
 - [The choice of renditions turned listed video into gaps](bugs/recording/renditions-filtered-to-nothing.md)
 - [A repeated request made a second clip](bugs/recording/repeated-clip.md)
+- [Repeats of a refused clip were told that it was deleted](bugs/recording/repeats-of-a-refused-clip.md)
 - [Recorders took a restore's leap for lost segments](bugs/recording/restores-leap-taken-for-a-loss.md)
 - [A sole recorder on a slow link got no feed](bugs/recording/slow-link-taken-for-a-pause.md)
 - [A segment that the spool had lost was given up while gateways still had it](bugs/recording/spool-loss-during-a-ledger-outage.md)
@@ -637,6 +644,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A withdrawal from the fund came back after a hole](bugs/restores/fund-withdrawal-comes-back.md)
 - [Gateways served the lost ledger's playlists](bugs/restores/gateways-serve-lost-playlists.md)
 - [Past a hole, a name lost staff's cap, or kept a lifted suspension](bugs/restores/hole-loses-what-a-name-inherits.md)
+- [Past a hole before `finalize`, carried changes lost part of their effect](bugs/restores/hole-undoes-finalize.md)
 - [A hung change log kept a node from stopping](bugs/restores/hung-change-log-blocks-stop.md)
 - [A hung change log holds up the money group's snapshots (open)](bugs/restores/hung-change-log-holds-snapshots.md) *(replaced)*
 - [The manual said that a restore takes a thief's stream keys away](bugs/restores/keyless-promised-too-much.md)
@@ -838,6 +846,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [With reset timestamps, a file that is lost at a wrap gets no gap](bugs/uploads/file-lost-at-a-wrap-gets-no-gap.md)
 - [An upload that became a gap was listed behind it](bugs/uploads/gap-listed-later.md)
 - [Uploads at a gateway with no peers got their gaps up to 12 s after ingest](bugs/uploads/gateway-without-peers-makes-late-gaps.md)
+- [After a long pause of all gateways, a wrapping uploader's gaps are out by whole laps](bugs/uploads/held-laps-are-miscounted.md)
 - [Uploads that a gateway held were dropped, or had their gaps late](bugs/uploads/held-uploads.md)
 - [Viewers took uploaders by HTTPS off the air](bugs/uploads/https-buries-uploader.md)
 - [An upload by HTTPS was redirected to plain HTTP](bugs/uploads/https-upload-sent-to-http.md)
@@ -863,6 +872,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One slow upload turned the backlog behind it into gaps](bugs/uploads/slow-upload-makes-gaps.md)
 - [A channel's only uploader was refused as its own rival](bugs/uploads/sole-uploader-is-its-own-rival.md)
 - [A woken gateway listed old uploads after new ones](bugs/uploads/stale-uploads.md)
+- [A lap's first file overtook the last of the lap before](bugs/uploads/streamed-wrap-overtakes.md)
 - [An upload that waited behind a late one was listed after its 6 s](bugs/uploads/upload-behind-a-late-one.md)
 - [A drain cut an upload short, and its retry got 200](bugs/uploads/upload-drain-false-200.md)
 - [An uploaded `EXT-X-ENDLIST` got 200 and ended nothing](bugs/uploads/upload-endlist-ignored.md)
@@ -882,6 +892,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [The retry of a listed upload was refused where it had failed](bugs/uploads/upload-streamed-retry-refused.md)
 - [Uploads vanished, or had late gaps, after the ledger was back](bugs/uploads/uploads-after-an-outage.md)
 - [Uploads that took turns at gateways were lost in a short pause of the ledger](bugs/uploads/uploads-at-several-gateways.md) *(replaced)*
+- [With a hanging auth webhook, each upload waited longer than the last](bugs/uploads/uploads-queue-behind-a-hanging-webhook.md)
 - [Whose an upload is](bugs/uploads/whose-upload.md) *(replaced)*
 - [A file that was passed to a gateway just after its pause became a gap at once](bugs/uploads/woken-gateway-backdates-a-passed-file.md)
 - [A file that is passed to a gateway which has just woken is a gap too early](bugs/uploads/woken-gateway-makes-an-early-gap.md)
@@ -896,6 +907,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [One client's odd URL was served to every viewer](bugs/viewers/cache-key-poisoning.md)
 - [Chromium's own player died when it changed to the source](bugs/viewers/chromium-dies-at-the-source.md)
 - [Chromium's own player died if the encoder dropped as it started](bugs/viewers/chromium-dies-if-the-encoder-drops-early.md)
+- [Chromium's own player died where the source stood in for a rung](bugs/viewers/chromium-dies-where-the-source-stands-in.md)
 - [Chromium's own player froze at a reconnect near a recording's end](bugs/viewers/chromium-freezes-near-a-recordings-end.md)
 - [Chromium's playlists lowered their discontinuity sequence](bugs/viewers/chromiums-discontinuity-sequence-fell.md)
 - [A cut-off gateway said 404 for video that existed](bugs/viewers/cut-off-gateway-says-404.md)
