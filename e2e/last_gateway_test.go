@@ -82,3 +82,21 @@ func TestGatewaysThatAreKilledWithTheLedgerCostTheOthersNoEncoder(t *testing.T) 
 	require.Nil(t, encoder.State(), "the encoder was dropped")
 	require.NoError(t, g.Ready(t.Context()))
 }
+
+func TestTheLastLivingGatewayServesNothingThatAReturnedLedgerDeletedWhileItSlept(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3})
+	status := n.listedSegment()
+	for _, node := range slices.Concat(n.Ledgers, n.Gateways[1:]) {
+		node.Kill()
+	}
+	time.Sleep(registry.MaxAge)
+	require.Equal(t, "200", status())
+	n.Gateways[0].Pause()
+	require.NoError(t, cluster.Start(bounded(t), n.Ledgers...))
+	_, err := n.Admin.UpdateChannel(bounded(t), &tombolav1.UpdateChannelRequest{Name: "news", Delete: true})
+	require.NoError(t, err)
+	n.Ledgers[0].Kill()
+	n.Gateways[0].Resume()
+	require.Equal(t, "503", status())
+}

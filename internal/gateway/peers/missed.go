@@ -45,6 +45,12 @@ func (w *Watch) ledgerExited() bool {
 	return down && age >= 0 && age < registry.MaxAge
 }
 
+// ledgerMayBeBack reports whether only the ledger's exit showed this outage to be shared, and that is no longer known to last, as after a pause.
+func (w *Watch) ledgerMayBeBack() bool {
+	read := w.exitedRead.Load()
+	return read != nil && read.Equal(w.Registry.ReadAt()) && time.Since(w.lastAnswer.Load().at) > registry.MaxAge && !w.ledgerExited()
+}
+
 // learnFrom takes the answer of a gateway that was asked at that time.
 func (w *Watch) learnFrom(ctx context.Context, client *vitals.Client, address string, asked time.Time, answer *vitals.Readiness) {
 	defer w.lastAnswer.Store(&moment{asked, w.Awake()})

@@ -81,6 +81,8 @@ type Watch struct {
 	lastAnswer atomic.Pointer[moment]
 	// outlastedRead is when the copy was asked for that another gateway's has outlasted.
 	outlastedRead atomic.Pointer[time.Time]
+	// exitedRead is when the copy was asked for that the ledger's exit has kept current.
+	exitedRead atomic.Pointer[time.Time]
 	// troubled is when this gateway last saw trouble in the network, as time since startedAt.
 	troubled  atomic.Int64
 	standings atomic.Pointer[standings]
@@ -135,7 +137,8 @@ func (w *Watch) Run(ctx context.Context, whileUnfit func()) {
 		if w.Draining() {
 			return // Its encoders are given successors instead.
 		}
-		if w.ledgerExited() {
+		if len(others) > 0 && w.ledgerExited() {
+			w.exitedRead.Store(new(w.Registry.ReadAt()))
 			others = nil // None that is silent can be better off.
 		}
 		split := w.silentSince(hadLedger, others) >= gatewaysToList

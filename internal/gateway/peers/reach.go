@@ -79,7 +79,7 @@ func (all standings) health() error {
 // MoneyOutage says whether the gateways that answer all lost the money group together, a while ago, or whether this one alone lacks it.
 func (w *Watch) MoneyOutage() (shared, own bool) {
 	l := (*w.standings.Load())[0].loneLag // It is the same in each group's standing.
-	return time.Duration(l) <= -unfitAfter && !w.outlasted(), l.cutOff()
+	return time.Duration(l) <= -unfitAfter && !w.outlasted() && !w.ledgerMayBeBack(), l.cutOff()
 }
 
 // AwaitGroup is for a playlist read that failed. It waits while no gateway reaches the channel's group, and then

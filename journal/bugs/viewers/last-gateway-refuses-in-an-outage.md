@@ -17,6 +17,8 @@ If that left no majority before the gateway's copy had lapsed, the ledger has co
 
 **Tests.** `TestTheLastLivingGatewayServesItsPublicSegmentsInAnOutage` and `TestGatewaysThatAreKilledWithTheLedgerCostTheOthersNoEncoder` fail without the fix. `TestTheLastLivingGatewayServesNothingThatWasDeletedWhileItSlept` fails if the copy's age is left out. Firewalls and proxies are tested in `internal/ledger/lifeline`.
 
+**What the fix caused.** A tester paused the last gateway, brought the ledger back and deleted the channel. On waking, the gateway served it for 2 s, by what it had concluded before the pause. Each request now checks that the exit still lasts, unless another gateway answers (`TestTheLastLivingGatewayServesNothingThatAReturnedLedgerDeletedWhileItSlept`).
+
 **Cost.** One connection for each gateway and ledger node, and four dials a second to a node that is down. A firewall that begins to refuse while the ledger is down hides its return.
 
 **What cannot be mended.** Take two runs. In one, the machines of the ledger and the other gateways freeze or lose their power. In the other, this gateway is cut off from them, and the channel is deleted. It hears the same in both, so it serves in both or in neither.
