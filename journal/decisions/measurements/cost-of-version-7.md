@@ -26,4 +26,16 @@ No segment was incomplete, no player stalled, and every audit was clean. Each bu
 
 No honest worker was convicted. Each run with the fixes listed more wrong outputs than any without, and two had a worse tail. [Both were chance](cheats-before-and-after.md).
 
-The full scenario and real video have not been timed. Each bug's own file says what its fix costs in calls, formats and availability.
+The full scenario ran once on `31eb0765`, on 20 cores of a shared machine.
+
+| | The manual at `f416694f` | `31eb0765` |
+|---|---|---|
+| Cheats caught, of 60 | 41 | 42 |
+| Wrong outputs listed | 231 | 313 |
+
+None of its 600,000 segments was incomplete. The waits were 34.5, 67.5 and 427 ms at p50, p99 and p99.9. No player stalled, no honest worker was convicted, every target was met, and the audit was clean. Of 631,689 viewers' requests, 38 failed.
+It listed about a third more wrong outputs. The two runs were not made in turn, and one of each cannot tell a cost from chance.
+
+## Not timed
+
+Real video has not been timed with the fixes, nor `half-kestrel` with those after `75f181a0`. Each bug's own file says what its fix costs in calls, formats and availability.
