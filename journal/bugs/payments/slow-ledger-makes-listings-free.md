@@ -16,7 +16,7 @@ A ledger that needs over a second for each read therefore answered none, and the
 
 ## Open
 
-The same run with the fix had two such findings, where it had five, and listed over twice as many jobs. Both gateways lost the playlist group soon after the listing. One run of each shows no rate.
+The same run with the fix had two such findings, where it had five, and listed over twice as many jobs. Their gateways logged the loss of the playlist group 4 and 14 s after the listing. One run of each shows no rate.
 A gateway that cannot read the playlist before the entry has left it, or within a minute, does not know whether anybody could see it. It flags the bill, and staff decide. `TestAListingIsChargedThoughItsGatewayThenLosesThePlaylistGroup` is marked.
 
 | Option | Why not |

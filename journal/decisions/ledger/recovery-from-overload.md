@@ -165,7 +165,7 @@ With the model's four changes in, we tried patience again, by itself. `many-gate
 
 A third run of each broke down while the host withheld its CPU. **None of the four was whole 30 s after the squeeze.** The run with only 15 such lines lost as much as the one with 51, so elections are not what keeps it down. Patience was left out, and `TestAFullLeaderIsNotDeposedWhileItWorksThroughABacklog` stays marked.
 
-All four [broke P2](../../bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md), 517 to 2,395 times. Three broke P10, 3 to 25 times, which was not traced. None broke P7 or P9.
+All four [broke P2](../../bugs/ledger/read-overtakes-notes-at-a-busy-ledger.md), 517 to 2,395 times. Three broke P10, 3 to 25 times. Those records are lost, but [smaller runs broke it too, and were traced](../../bugs/payments/slow-ledger-makes-listings-free.md). None broke P7 or P9.
 
 ## What to try next
 

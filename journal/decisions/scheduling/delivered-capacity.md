@@ -107,6 +107,8 @@ Each cell has the gaps, the trimmed and the late among about 2,000 segments, as 
 - A worker's first shortfall in a minute, if it is far under what is usual, is taken for starvation. While it keeps up, its ceiling more than doubles each second, to what is usual or what it has carried.
 - Any other is taken for a boast. For the next 9 s the plan bears a wait of 0.4 s, and not 1.2 s, so the backlog is cleared.
 
+With them, the case of `TestWorkersThatBoastDoNotDelayATrim` passes on all of 24 fresh seeds, 2001 to 2024, where 10 of 24 had missed.
+
 | Tried, on four seeds | Result |
 |---|---|
 | The quick rise for every first ceiling | Four starved: 92 trimmed, for 254. But a boaster made 478 late, for 169 |

@@ -85,6 +85,17 @@ Busy loops on four cores did not reproduce them: two runs with the quick return,
 Nor did three builds side by side on eight cores each, from which real-time loops took 20% and 70% in turn, for 7 s each. `0855db6f` had 936 gaps in 75,000, the new build 917, and the new one without the quick return 700.
 With no loops, none had a gap, and the new build listed 7% fewer segments. So the host's own changes between runs are the likelier cause.
 
+`affc870a` later ran beside each release. Each build had two cores for all of `base` with 1,000 channels, and the cores were swapped in every second pair. Admission refused about 13,000 of the 20,000 segments in each run, and the rest filled the cores.
+
+| Beside | The release's gaps | Those of `affc870a` |
+|---|---|---|
+| `0855db6f` | 193; 0; 56 | 952; 0; 903 |
+| `f416694f` | 3,238; 1,990; 1,585 | 1,545; 1,232; 1,630 |
+
+So at the limit of its CPU it did make more gaps than `0855db6f`, in two of three pairs, though its gateways used the same 0.8 cores. Two more runs of it alone had 353 and 0. The cause is not traced. Each of those two builds had its own lab, which shares the cores.
+One run of `0855db6f` broke P9 14 times, and one of `affc870a` showed 6 gaps late, against P2.
+The pairs with `f416694f` ran later, under one lab, and show no rise since that release. All six broke P2 or P9: `f416694f` 1 to 14 and 3 to 21 times, and `affc870a` 0 to 4 and 0 to 88 times. Those were not traced. No run broke P10.
+
 On a host that was merely busy, `kestrel` left 0, 15 and 874 segments incomplete, against 3,588, 33,716 and 26,749. Its best p99.9 was 586 ms, for a target of 400.
 One run there of `half-kestrel-low-latency` waited 41, 98 and 239 ms.
 
