@@ -29,15 +29,22 @@ type UploadStandby struct {
 	ends *uint64
 	// Its files have been due without a break from steadySince to lastDue. answered is when one was last refused.
 	steadySince, lastDue, answered time.Time
+	// stall is how late the last file was, if it was long awaited. Only the next shows whether that has left a backlog.
+	stall time.Duration
 }
 
-// date returns when the end of its next file was due. An uploader that waits for each answer is not late by that wait.
-func (u *UploadStandby) date(f *StandbyFile) time.Time {
+// date returns when the end of its next file was due, whose request came at a time.
+// One that comes just after the last answer has been waiting for that, and so follows the file before.
+func (u *UploadStandby) date(f *StandbyFile, came time.Time) time.Time {
+	u.lastDue = latest(u.lastDue, f.LastTaken)
 	due, expected := f.Arrived, u.lastDue.Add(f.Length)
-	if u.answered.After(expected) && !due.Before(u.answered) {
-		due = due.Add(expected.Sub(u.answered))
+	if came.Sub(u.answered).Abs() < standby.Pause/2 { // An arrival may be dated a moment early.
+		due = earliest(due, expected.Add(-u.stall))
 	}
-	if u.lastDue = due; due.Sub(expected) >= standby.SilentAfter {
+	if u.stall = 0; due.Sub(latest(u.lastDue, u.answered)) > f.Length+standby.Pause {
+		u.stall = due.Sub(expected)
+	}
+	if u.lastDue = due; u.steadySince.IsZero() || due.Sub(expected) >= standby.SilentAfter {
 		u.steadySince = due
 	}
 	return due
@@ -50,6 +57,8 @@ func (u *UploadStandby) Began() bool { return u.ends != nil }
 type StandbyFile struct {
 	Arrived time.Time
 	Length  time.Duration
+	// LastTaken is when its uploader's last file on air arrived.
+	LastTaken time.Time
 	// Newest says that it is no retry, and was not overtaken.
 	Newest bool
 
@@ -73,7 +82,7 @@ func (s *Server) CueFor(ctx context.Context, r Request, u *UploadStandby, f *Sta
 		return nil, errUploadStandsBy
 	}
 	if f.due.IsZero() {
-		f.due = u.date(f)
+		f.due = u.date(f, r.Came.At)
 	}
 	cue, hold := f.watch.ObserveUpload(f.asked, standby.HeldFile{Begin: f.due.Add(-f.Length), End: f.due, Steady: f.due.Sub(u.steadySince)}, status)
 	if cue == nil && !hold {

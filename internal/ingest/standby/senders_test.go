@@ -77,6 +77,8 @@ type encoder struct {
 	pauses         pauses
 	// awaitsKeyframe has it go on making video, and send none. With halfSpeed, its uplink carries only half of what it makes.
 	awaitsKeyframe, halfSpeed atomic.Bool
+	// stalled holds up an uploader's files.
+	stalled atomic.Bool
 	// losesAnswers has its calls take effect, but fail. congested fails only its reports and questions.
 	losesAnswers, congested atomic.Bool
 	// losesNextAnswer cuts it off once a start has taken effect. overLimit fails its previews.
@@ -156,6 +158,9 @@ func (e *encoder) upload(ctx context.Context, server *upload.Server) {
 			if e.awaitsAnswers {
 				turn.Lock()
 				defer turn.Unlock()
+			}
+			for e.stalled.Load() {
+				time.Sleep(10 * time.Millisecond)
 			}
 			server.ServeHTTP(httptest.NewRecorder(), request)
 		})

@@ -134,3 +134,21 @@ func TestAReplacedUploaderThatWaitsForItsAnswersKeepsUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacedUploaderThatWaitsForItsAnswersClearsItsBacklog(t *testing.T) {
+	serial := uploader(segmentLength)
+	serial.awaitsAnswers = true
+	for _, fail := range []func(*encoder){func(*encoder) {}, crash, fallSilent} {
+		for seed := range max(*seeds/5, 1) {
+			withPair(t, serial, stream, seed, func(s *story) {
+				lasting(8*time.Second, s.primary.stalled.Store)
+				time.Sleep(5 * time.Second)
+				s.requireOnAir(s.backup)
+				fail(s.backup)
+				time.Sleep(standby.SteadyAfter + 10*time.Second)
+				s.requireOnAir(s.primary)
+				s.requireSeamless()
+			})
+		}
+	}
+}

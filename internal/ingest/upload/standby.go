@@ -29,7 +29,7 @@ func (c *channel) standBy(f *file, o *outsider, confirmed bool) (reply, error) {
 	if f.standby == nil && !confirmed {
 		return reply{}, errUnconfirmed
 	} else if f.standby == nil {
-		f.standby = &ingest.StandbyFile{Arrived: f.arrival.at, Length: length(&f.described)}
+		f.standby = &ingest.StandbyFile{Arrived: f.arrival.at, Length: length(&f.described), LastTaken: c.history.entries[len(c.history.entries)-1].arrived}
 	}
 	f.standby.Newest = comesAfter(&o.last, &f.described)
 	whole, _ := c.queue.others(f, c.server.Awake())

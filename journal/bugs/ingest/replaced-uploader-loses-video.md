@@ -7,6 +7,8 @@ It also gave a backup's process 5 s, where a stream gives it 1.5 s.
 
 **Fix.** A file's request is held until the backup has sent the same video, and a second more. If the backup fails first, or has not sent it after 4.5 s, the file goes on air, and those behind it follow.
 An uploader that waits for each answer would fall behind by that, so its next file is dated as if it had not waited.
+The first version took such an uploader's backlog for live video, and held each file of it. A tester saw its return repeat 6 to 12 s. If a late file's successor comes just after its answer, it is now dated from before the stall: `TestAReplacedUploaderThatWaitsForItsAnswersClearsItsBacklog`.
+The late file itself is still dated by its arrival, so a backup that fails while it is held is followed by the whole backlog.
 
 To refuse files and keep copies was not built. It needs a second store, and would list a file that got 503.
 
