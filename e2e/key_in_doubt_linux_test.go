@@ -23,8 +23,10 @@ func TestAGatewayThatCannotJudgeAKeyNamesItsRefusal(t *testing.T) {
 	transport := &http.Transport{TLSClientConfig: identity.Issue(secret.Signer, proof.RoleIngest, "edge").ClientTLS(n.Network.Key, proof.RoleGateway, "http/1.1")}
 	defer transport.CloseIdleConnections()
 
-	n.Ledgers[0].Kill()
-	n.Gateways[1].Kill()
+	for _, node := range []*cluster.Node{n.Ledgers[0], n.Gateways[1]} {
+		node.Pause() // A ledger that is known to have exited can have revoked nothing.
+		defer node.Resume()
+	}
 	var refusal string
 	eventually(t, "the gateway to doubt the key", func() bool {
 		response, err := (&http.Client{Transport: transport}).Get("https://" + n.Gateways[0].Link() + push.PathClock)
