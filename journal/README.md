@@ -384,6 +384,7 @@ To add an entry, put it in the folder of its area and run `make journal`. When i
 - [A switch from a sender with more latency lost frames](bugs/ingest/failover-from-srt-loses-frames.md)
 - [A failover in an outage left the backup's segments with no gaps](bugs/ingest/failover-in-an-outage-makes-no-gaps.md)
 - [A finish beside a standby that could not start was announced as lost](bugs/ingest/finish-beside-a-stuck-standby-is-lost.md)
+- [A clean finish in a long outage is announced as lost](bugs/ingest/finish-in-a-long-outage.md)
 - [A frozen relay's last burst was never listed](bugs/ingest/frozen-relay-loses-its-last-burst.md)
 - [A gateway that lost its workers made gaps before its channels moved](bugs/ingest/gaps-at-a-gateway-without-workers.md)
 - [A gateway that is lost together with the ledger costs the others their encoders and viewers](bugs/ingest/gateway-lost-with-the-ledger-drops-encoders.md)
