@@ -1,5 +1,5 @@
 // Package knownbug marks a test that asserts the right behaviour, and fails because of a bug
-// that the README lists. It is for tests only.
+// that docs/known-issues.md lists. It is for tests only.
 package knownbug
 
 import (
@@ -32,7 +32,7 @@ func Fails(t *testing.T, symptom string) bool {
 	cmd.Env = append(os.Environ(), running+"="+t.Name())
 	switch output, err := cmd.CombinedOutput(); {
 	case err == nil:
-		t.Error("this test passes, so take off its mark, and take its bug out of the README's known issues")
+		t.Error("this test passes, so take off its mark, and take its bug out of docs/known-issues.md")
 	case !strings.Contains(string(output), symptom):
 		t.Errorf("this test should fail with %q, and failed in another way (%v):\n%s", symptom, err, output)
 	default:
