@@ -25,6 +25,9 @@ type brokenBuild struct {
 // accepted is where the scheduler has just taken an output.
 const accepted = "s.checker.accept(j) {\n"
 
+// faultActed is logged, each time that it changes what a node does, by a planted fault that acts only by chance.
+const faultActed = "the planted fault acted"
+
 var brokenBuilds = []brokenBuild{{
 	"P13 an ingest process keeps a channel at one gateway, and drops its encoder when that fails", "on-air",
 	[]string{"P13, an encoder stays connected to a living ingest process", "P13, nodes that restart in turn cost its stream no frame"},
@@ -79,7 +82,11 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P3 a part is shown when its hold ends, checked or not", "parts-checked",
 	[]string{"P3, a part is not shown before its check, or after failing it"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/partrelease.go", Old: "index, s.checker.passedPart)", New: "index, (*job).madePart)"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/partrelease.go", Old: "index, s.checker.passedPart)", New: `index, func(j *job, index int) *Output {
+		made := j.madePart(index)
+		if made != nil && s.checker.passedPart(j, index) == nil { println("` + faultActed + `") }
+		return made
+	})`}},
 }, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
@@ -212,7 +219,13 @@ func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
 	for _, build := range brokenBuilds {
 		t.Run(build.name, func(t *testing.T) {
 			t.Parallel()
-			verdict, output, err := play(t, lab, mutant.Build(t, "./cmd/tombola", build.edits...), build.scenario)
+			dir := filepath.Join(t.TempDir(), "run")
+			verdict, output, err := playIn(t, dir, lab, mutant.Build(t, "./cmd/tombola", build.edits...), build.scenario)
+			if slices.ContainsFunc(build.edits, func(e mutant.Edit) bool { return strings.Contains(e.New, faultActed) }) {
+				cases := countInLogs(t, dir, faultActed)
+				require.Positive(t, cases, "the fault never acted, so the audit had no case to find; the scenario needs more")
+				t.Logf("the fault acted %d times, so the audit must find it", cases)
+			}
 			require.Error(t, err, output)
 			require.Contains(t, output, "a promise was broken")
 			for _, rule := range build.breaks {
@@ -262,7 +275,11 @@ func triedElsewhere(scenario, rule string) bool {
 // play runs a scenario, and returns the audit of its record and how the run ended.
 func play(t *testing.T, lab, tombola, scenario string) (*audit.Result, string, error) {
 	t.Helper()
-	dir := filepath.Join(t.TempDir(), "run")
+	return playIn(t, filepath.Join(t.TempDir(), "run"), lab, tombola, scenario)
+}
+
+func playIn(t *testing.T, dir, lab, tombola, scenario string) (*audit.Result, string, error) {
+	t.Helper()
 	output, failure := exec.CommandContext(t.Context(), lab, "run", "testdata/"+scenario+".yaml", "--strict", "--tombola", tombola, "--dir", dir).CombinedOutput()
 	if failure != nil && os.Geteuid() != 0 && strings.Contains(string(output), "needs root") {
 		t.Skipf("%s", output)
@@ -273,4 +290,18 @@ func play(t *testing.T, lab, tombola, scenario string) (*audit.Result, string, e
 	verdict.Summarize(&table, true)
 	t.Log("\n" + table.String())
 	return verdict, string(output), failure
+}
+
+// countInLogs counts a text in the logs of a run's nodes.
+func countInLogs(t *testing.T, dir, text string) (count int) {
+	t.Helper()
+	logs, err := filepath.Glob(filepath.Join(dir, "cluster", "nodes", "*", "*log"))
+	require.NoError(t, err)
+	require.NotEmpty(t, logs)
+	for _, name := range logs {
+		log, err := os.ReadFile(name)
+		require.NoError(t, err)
+		count += strings.Count(string(log), text)
+	}
+	return count
 }
